@@ -12,7 +12,11 @@ const RETRY_MS = 3000;
 /** Events give each output's state, and so can pass over a cut that lasted a frame or two. */
 const REREAD_MS = 30_000;
 
-/** `cuts` are those that the line stands for. @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[]}} Line */
+/**
+ * `cuts` are those that the line stands for. One that `isFromEvent` has today's names, and gives way to the
+ * log's row, which has those of the cut's own time.
+ * @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[], isFromEvent?: boolean}} Line
+ */
 
 export class CutList {
   /** The newest first. @type {Line[]} */
@@ -109,6 +113,8 @@ export class CutList {
       /** @type {Map<string, Cut>} */
       const before = new Map();
       for (const cut of production === this.#production ? cuts : []) {
+        const key = keyOf(cut.output_id, cut);
+        this.#remove((line) => line.isFromEvent && line.cuts.includes(key));
         this.#addCut(cut.output, cut.output_id, cut, before.get(cut.output_id));
         before.set(cut.output_id, cut);
       }
@@ -128,7 +134,11 @@ export class CutList {
     const verdict = cut.fallback
       ? styled("warning", "fallback: the source was dead")
       : styled("note", `${cut.exact ? "booked " : ""}by ${cut.operator}`);
-    this.#add({ order, moment: cut, cuts: [key] }, describeCut(output, cut, before), verdict);
+    this.#add(
+      { order, moment: cut, cuts: [key], isFromEvent: !("output_id" in cut) },
+      describeCut(output, cut, before),
+      verdict,
+    );
     return true;
   }
 
@@ -139,9 +149,7 @@ export class CutList {
     const outputs = Object.keys(take?.changes ?? {});
     const cuts = frame ? outputs.map((output) => keyOf(identities.toIds(output), answer)) : [];
     // A cut may be seen on air before its answer comes.
-    const isTold = (/** @type {Line} */ line) => line.cuts.some((key) => cuts.includes(key));
-    for (const { element } of this.#lines.filter(isTold)) element.remove();
-    this.#lines = this.#lines.filter((line) => !isTold(line));
+    this.#remove((line) => line.cuts.some((key) => cuts.includes(key)));
 
     const aired = frame && timecode ? { frame, timecode, date } : null;
     const moment = aired ?? (now && { ...now, date: this.#desk.today, timecode: now.timecode.slice(0, 8) });
@@ -173,6 +181,12 @@ export class CutList {
     this.#lines.splice(place, 0, line);
     for (const { element } of this.#lines.splice(LINES)) element.remove();
     return line.element;
+  }
+
+  /** @param {(line: Line) => boolean | undefined} isOutdated */
+  #remove(isOutdated) {
+    for (const { element } of this.#lines.filter(isOutdated)) element.remove();
+    this.#lines = this.#lines.filter((line) => !isOutdated(line));
   }
 
   /** Unlike frames' numbers, it holds through a change of rate. @param {Moment} moment */

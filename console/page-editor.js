@@ -11,6 +11,7 @@ import { isGone } from "./personal.js";
 export const TILES_PER_PAGE = 24;
 const TAKEN = "You have a page of that name already.";
 const CHANGED = "this page has been changed elsewhere";
+const GONE = `${CHANGED}, and is now renamed or deleted`;
 
 /**
  * `oldName` is empty for a new page, and `saved` are its cameras as they were last read.
@@ -136,7 +137,14 @@ export class PageEditor {
       for (;;) {
         const { all, version } = await this.#personal.reread();
         if (isTaken(all, kept, draft)) return fail("refused", TAKEN);
-        const now = this.#present(all.find(({ name }) => name === oldName)?.cameras ?? saved);
+        const page = all.find(({ name }) => name === oldName);
+        if (oldName && !page) {
+          if (!isWaiting()) return fail("refused", GONE);
+          this.#draft = { ...this.#draft, oldName: "", saved: [] };
+          byId("delete-page").hidden = true;
+          return fail("refused", `${GONE}. Press Save to keep your edit as a new page.`);
+        }
+        const now = this.#present(page?.cameras ?? saved);
         if (String(now) !== String(this.#present(saved))) {
           if (!isWaiting()) return fail("refused", CHANGED);
           this.#fill({ oldName, saved: now, picked: new Set(withBothEdits(saved, now, [...draft.picked])) });

@@ -89,7 +89,9 @@ export class Pages {
       const ids = (this.#identities = this.#desk.identities);
       const pages = paginate(cameras).map((page) => ({ ...page, key: ids.toIds(page.cameras).join(" ") }));
       this.#venues = { from: cameras, pages };
+      const renamed = successorOf(chosen.page, this.#own, this.#personal.all);
       this.#own = this.#personal.all;
+      if (renamed) this.#switcher.choosePage(renamed);
       const after = ids.toIds(this.cameras);
       if (before.some((id, place) => id !== after[place])) this.#shiftedAt = performance.now();
       const now = this.#othersBySteps;
@@ -97,8 +99,9 @@ export class Pages {
         this.#tabsShiftedAt = performance.now();
     }
     this.#wereRead = this.#personal.areRead;
-    const page = chosen.page ? this.#page : this.#venues.pages.at(0);
-    if (page && page.key !== chosen.page) this.#switcher.choosePage(page.key);
+    const { page: key } = this.#switcher.chosen;
+    const page = key ? this.#page : this.#venues.pages.at(0);
+    if (page && page.key !== key) this.#switcher.choosePage(page.key);
 
     const found = this.#found;
     const shown = found ? undefined : this.#page?.title;
@@ -114,7 +117,7 @@ export class Pages {
       );
     });
     Object.assign(byId("edit-page"), greyed(!shown?.startsWith(PERSONAL)));
-    byId("pages").dataset.lack = this.#personal.areMissing ? "Your own pages cannot be read just now." : "";
+    byId("pages").dataset.lack = this.#personal.doubt;
     setText("found", found ? `${this.cameras.length} of ${found.length}` : "");
     byId("tiles").dataset.empty = found ? "No camera has all of those words." : "Choose a page of cameras.";
   }
@@ -157,6 +160,23 @@ export class Pages {
     this.#query.value = "";
     this.#switcher.choosePage(key);
   }
+}
+
+/**
+ * If the page with that key has been renamed elsewhere, its new key: that of a new page with most of its cameras.
+ * @param {string | null | undefined} key
+ * @param {PersonalPages["all"]} before
+ * @param {PersonalPages["all"]} after
+ */
+function successorOf(key, before, after) {
+  const old = before.find(({ name }) => PERSONAL + name === key);
+  if (!old || after.some(({ name }) => name === old.name)) return undefined;
+  const heir = after.find(
+    ({ name, cameras }) =>
+      !before.some((page) => page.name === name) &&
+      2 * cameras.filter((camera) => old.cameras.includes(camera)).length > old.cameras.length,
+  );
+  return heir && PERSONAL + heir.name;
 }
 
 /** Cameras, a screenful at a time. A venue is split only if it fills more than one. @param {string[]} all */

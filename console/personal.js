@@ -8,6 +8,7 @@ const REREAD_MS = 60_000;
 /** Stands for a camera that has left the show, so that the others keep their keys. No camera's name has a star. */
 const GONE = "*";
 const CONFLICT = 409;
+const MAY_BE_OLD = "Your own pages may lack an edit, since some routers do not answer.";
 
 /** @typedef {Record<string, (string | null)[]>} Cameras By the page's name. */
 
@@ -15,8 +16,8 @@ const CONFLICT = 409;
 export class PersonalPages {
   /** By id. The list is replaced only when it changes. @type {{name: string, cameras: string[]}[]} */
   all = [];
-  /** Whether they could not be read, and never have been. */
-  areMissing = false;
+  /** Why `all` may not be the pages as they were last saved, in words for the operator. */
+  doubt = "";
   areRead = false;
   #readAt = 0;
   #requests = 0;
@@ -38,14 +39,14 @@ export class PersonalPages {
     this.reread()
       .then(({ version }) => this.#moveOldPages(show, version))
       .catch(() => {
-        this.areMissing = this.all.length === 0;
+        if (this.all.length === 0) this.doubt = "Your own pages cannot be read just now.";
         this.#readAt = performance.now() + RETRY_MS;
       });
   }
 
   /** The pages as they are now, whatever another tab has done. It throws the cause if they cannot be read. */
   reread() {
-    return this.#adopt(this.#desk.get("/v1/pages?versioned=1"));
+    return this.#adopt(this.#desk.get("/v1/pages"));
   }
 
   /**
@@ -67,15 +68,15 @@ export class PersonalPages {
   /** @param {Promise<Response>} request */
   async #adopt(request) {
     const number = ++this.#requests;
-    /** @type {{ids: Cameras, version: string}} */
-    const { ids, version } = await (await request).json();
+    /** @type {{ids: Cameras, version: string, may_be_old: boolean}} */
+    const { ids, version, may_be_old: mayBeOld } = await (await request).json();
     const all = Object.entries(ids).map(([name, cameras]) => ({
       name,
       cameras: cameras.map((camera, place) => camera ?? goneAt(place)),
     }));
     const isNews = JSON.stringify(all) !== JSON.stringify(this.all);
     if (number === this.#requests)
-      [this.all, this.areMissing, this.areRead] = [isNews ? all : this.all, false, true];
+      [this.all, this.doubt, this.areRead] = [isNews ? all : this.all, mayBeOld ? MAY_BE_OLD : "", true];
     // The request that overtook it may have been answered first.
     else if (isNews) this.#readAt = 0;
     return { all, version };

@@ -74,12 +74,17 @@ The last column names what a later entry has replaced.
 | [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
 | [console-trial-left](console-trial-left.md) | Telling a dead hub from a desk that is cut off, when a path is lossy, and a second trial. | |
 | [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |
+| [panels-one-owner](panels-one-owner.md) | How a partial go is told, and why a protect goes by its connection. | |
+| [pages-keep-both](pages-keep-both.md) | Why two saves of a page are both kept, and one router judges first. | |
+| [one-way-to-save](one-way-to-save.md) | A failed sync of a folder, and the savers that went. | |
+| [words-that-misled](words-that-misled.md) | The hand-off, `start`, an incident, the list of cuts and the first token. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
 | [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |
 
 | time, links and set-up | | replaced |
 | --- | --- | --- |
 | [clock](clock.md) | Three ways to read a path, what it takes to lock, who follows whom, and chrony beside it. | |
+| [a-restart-recalls-its-time](a-restart-recalls-its-time.md) | How a restart behind a queue ends on the right time, and the two cases that no rule can tell apart. | |
 | [links](links.md) | Freshness with no handshake state, and what idle links cost. | |
 | [receiver-keys](receiver-keys.md) | What one stolen receiver could do, and a key for each. | |
 | [last-good-file](last-good-file.md) | Which show file a node starts on, after one was refused. | |
@@ -102,6 +107,7 @@ The last column names what a later entry has replaced.
 | [odd-sound](odd-sound.md) | A change of sample rate, coded sound in PCM, and lone cues. | |
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
 | [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
+| [nmos-one-owner](nmos-one-owner.md) | Why the later request owns an address, and what receivers that cannot hear each other cannot know. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |

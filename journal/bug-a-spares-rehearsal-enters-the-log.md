@@ -20,8 +20,7 @@ Only the operator knows, and the alarm gives both ways out.
 There is one new record in the file of the schedules, and no format has changed.
 
 **Still open.** A desk reads the spare's rows until it has joined (`SpareDisk.KnownBug*`), since two routers that wait for the third must still give their log. Nothing of that is stored.
-A spare whose rehearsal had other productions, or that is in no production as it starts, is not judged (`SpareDisk.KnownBugARehearsalOfAnother*`). Its pages still replace older ones of the same name
-(`PagesOfAnOperator.KnownBugAreNotReplaced*`). To hold pages back in the same way would refuse them whenever a start waits, and was not tried.
+A spare whose rehearsal had other productions, or that is in no production as it starts, is not judged (`SpareDisk.KnownBugARehearsalOfAnother*`). Its pages come in too, and now [stand beside](pages-keep-both.md) those of the same name. To hold pages back in the same way would refuse them whenever a start waits, and was not tried.
 
 **A bug of this mend,** found by the test of reloads: a true backup from before the first take has no last cut by which to be released. Exports stay whole, so the mend stays.
 No fix was tried. The case `own_backup_is_held_back` shows it.

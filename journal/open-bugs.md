@@ -11,7 +11,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
+| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost. `SpareDisk.KnownBug*` |
 | Two spares with a rehearsal's stores | `EarlierRouters.KnownBugTwoDisks*` |
 | A rehearsal of the same name holds up a start | `rehearsal_holds_up_a_copied_store` |
 | A rehearsal on a backup does so too | `EarlierFile.KnownBugNeedsNoOrder*` |
@@ -47,7 +47,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A press within the lead at a slow rate | `SlowRate.KnownBug*` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A reload removes a booked or locked output | `OutputRemoval.KnownBug*` |
 | A router that missed edits of sound stays out | `BreakawayWithAddresses.KnownBugIsNotMoved*`, `Breakaway.KnownBugKeepsOut*` |
 | A power cut before the reload of such an edit | `BreakawayWithAddresses.KnownBugNeedsNoOrder*` |
@@ -107,11 +106,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | NMOS, panels and tally | test |
 | --- | --- |
-| Two receivers on one address | `two_receivers_one_address` |
-| A cancel between twins that hear one way | `TwinsInTurn.KnownBug*` |
 | A replaced twin's SDP names | `twins_name_their_sdp_files_differently` |
-| A go across two productions | `go_cuts_one_production_of_two` |
-| Panels behind one address | `panel_cuts_anothers_protected_output` |
 | Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
 | Green lamps that two desks share | `green_lamp_dark_with_two_desks` |
 
@@ -119,9 +114,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | One silent level | `AirOfSound.KnownBug*` |
 | One destination has no route at a start | `AirOfAReceiver.KnownBug*` |
-| An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
-| An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
-| A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
+| A second fault is put to the first | `TwoFaults.KnownBug*` |
+| An incident that is dated ahead | None. `OneFault.ThatStoodOnATime*` shows that it stays over |
+| A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |
 

@@ -37,7 +37,9 @@ std::optional<PageMessage> PageSync::on_message(Id from, PageMessage message) {
   if (const auto* copies = std::get_if<PageCopies>(&message)) return take(from, *copies);
   if (!has_caught_up_) return std::nullopt;
   auto& exchange = std::get<PageExchange>(message);
-  exchange.book = keep(PageFolder::file_of(exchange.operator_name), exchange.book);
+  const std::string file = PageFolder::file_of(exchange.operator_name);
+  const bool is_overtaken = exchange.only_onto && *exchange.only_onto != folder_.read(file).digest();
+  exchange.book = keep(file, is_overtaken ? PageBook{} : exchange.book);
   return message;
 }
 

@@ -1,5 +1,6 @@
 #include "access/pages.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -8,11 +9,53 @@
 #include "wire/codec.h"
 
 namespace framelock {
+namespace {
+
+/// "Goals (2)". A long name loses whole letters from its end, to make room.
+std::string numbered(const std::string& name, int number) {
+  const std::string suffix = fmt::format(" ({})", number);
+  std::size_t length = std::min(name.size(), kMaxPageNameBytes - suffix.size());
+  while (length > 0 && (name[length] & 0xc0) == 0x80) --length;
+  return name.substr(0, length) + suffix;
+}
+
+void merge_entries(PageBook& book, const PageBook& other) {
+  if (other.format1_version > book.format1_version) {
+    std::erase_if(book.entries, [](const auto& entry) { return entry.second.version == 0; });
+    book.format1_version = other.format1_version;
+  }
+  for (const auto& [name, page] : other.entries) {
+    if (page.version > 0 || other.format1_version == book.format1_version)
+      book.entries[name] = std::max(book.entries[name], page);
+  }
+}
+
+/// Every page that stands, under its own name. The newest is first.
+std::vector<PageSave> standing(const PageBook& book) {
+  std::vector<PageSave> all = book.saves;
+  for (const auto& [name, page] : book.entries) {
+    if (!page.cameras.empty()) all.push_back({page.version, name, page.cameras});
+  }
+  return all;
+}
+
+}  // namespace
+
+std::uint64_t PageSave::id() const {
+  std::string text = fmt::format("{} {}\n", version, name);
+  for (const Id camera : cameras) text += fmt::format(" {}", static_cast<std::uint32_t>(camera));
+  return XXH3_64bits(text.data(), text.size());
+}
 
 Pages PageBook::pages() const {
+  const std::vector<PageSave> all = standing(*this);
   Pages pages;
-  for (const auto& [name, page] : entries) {
-    if (!page.cameras.empty()) pages[name] = page.cameras;
+  for (const PageSave& save : all) pages.emplace(save.name, save.cameras);
+  for (const PageSave& save : all) {
+    // Saves that say the same are one page.
+    std::string name = save.name;
+    for (int number = 2; pages.emplace(name, save.cameras).first->second != save.cameras; ++number)
+      name = numbered(save.name, number);
   }
   return pages;
 }
@@ -23,30 +66,47 @@ std::uint64_t PageBook::digest() const {
 }
 
 void PageBook::merge(const PageBook& other) {
-  if (other.format1_version > format1_version) {
-    std::erase_if(entries, [](const auto& entry) { return entry.second.version == 0; });
-    format1_version = other.format1_version;
-  }
-  for (const auto& [name, page] : other.entries) {
-    if (page.version > 0 || other.format1_version == format1_version)
-      entries[name] = std::max(entries[name], page);
-  }
-  std::set<std::pair<std::uint64_t, std::string>> deleted;
-  for (const auto& [name, page] : entries) {
-    if (page.cameras.empty()) deleted.emplace(page.version, name);
-  }
-  for (; deleted.size() > kMaxDeletedPages; deleted.erase(deleted.begin()))
-    entries.erase(deleted.begin()->second);
+  merge_entries(*this, other);
+  for (const auto& [id, version] : other.replaced) replaced[id] = std::max(replaced[id], version);
+  std::set<PageSave> both(saves.begin(), saves.end());
+  both.insert(other.saves.begin(), other.saves.end());
+  std::erase_if(both, [&](const PageSave& save) { return replaced.contains(save.id()); });
+  saves.assign(both.rbegin(), both.rend());
+
+  std::set<std::pair<std::uint64_t, std::uint64_t>> by_age;
+  for (const auto& [id, version] : replaced) by_age.emplace(version, id);
+  for (; by_age.size() > kMaxReplacedSaves; by_age.erase(by_age.begin()))
+    replaced.erase(by_age.begin()->second);
 }
 
 void PageBook::edit(const Pages& edits, std::uint64_t time) {
+  if (edits.empty()) return;
   std::uint64_t version = std::max<std::uint64_t>(time, 1);
-  for (const auto& [name, page] : entries) version = std::max(version, page.version + 1);
-  PageBook edited;
-  for (const auto& [name, cameras] : edits) {
-    if (!cameras.empty() || entries.contains(name)) edited.entries[name] = {version, cameras};
+  for (const PageSave& save : saves) version = std::max(version, save.version + 1);
+  for (const auto& [id, replaced_at] : replaced) version = std::max(version, replaced_at + 1);
+
+  // "Goals (2)" is saved under that name, so that it does not turn into "Goals" when that one is deleted.
+  const Pages before = pages();
+  Pages wanted = edits;
+  wanted.insert(before.begin(), before.end());
+  PageBook change;
+  std::set<std::string> untouched;
+  for (const PageSave& save : standing(*this)) {
+    if (!edits.contains(save.name) && before.at(save.name) == save.cameras) untouched.insert(save.name);
   }
-  merge(edited);
+  const auto stays = [&](const std::string& name, const std::vector<Id>& cameras) {
+    return untouched.contains(name) && before.at(name) == cameras;
+  };
+  for (const PageSave& save : saves) {
+    if (!stays(save.name, save.cameras)) change.replaced[save.id()] = version;
+  }
+  for (const auto& [name, page] : entries) {
+    if (!page.cameras.empty() && !stays(name, page.cameras)) change.entries[name] = {page.version + 1, {}};
+  }
+  for (const auto& [name, cameras] : wanted) {
+    if (!cameras.empty() && !untouched.contains(name)) change.saves.push_back({version, name, cameras});
+  }
+  merge(change);
 }
 
 }  // namespace framelock

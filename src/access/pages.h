@@ -14,32 +14,49 @@ namespace framelock {
 inline constexpr std::size_t kMaxPages = 32;  ///< Of one operator.
 inline constexpr std::size_t kMaxPageCameras = 24;
 inline constexpr std::size_t kMaxPageNameBytes = 160;
-/// Of one operator. A router that misses more deletions than this may bring the earliest of those pages back.
-inline constexpr std::size_t kMaxDeletedPages = 200;
+/// Of one operator. A router that misses more edits than this may bring back, beside the present pages, those
+/// that the earliest edits replaced.
+inline constexpr std::size_t kMaxReplacedSaves = 500;
 
 /// By name. A camera keeps its id through a rename.
 using Pages = std::map<std::string, std::vector<Id>>;
 
+/// A page as releases before 4.0.0 kept it, where the highest version of each name stands.
+struct OlderPage {
+  std::uint64_t version = 0;  ///< It is 0 for a page that came from format 1.
+  std::vector<Id> cameras;    ///< None, once it is deleted or replaced.
+
+  auto operator<=>(const OlderPage&) const = default;
+};
+
+struct PageSave {
+  std::uint64_t version = 0;  ///< Higher than all that its edit had seen.
+  std::string name;
+  std::vector<Id> cameras;
+
+  auto operator<=>(const PageSave&) const = default;
+  /// The same on every router and in every release.
+  std::uint64_t id() const;
+};
+
 /// All of one operator's pages. It is also the format of a router's file.
+///
+/// A save stands until an edit that has seen it replaces it. So two saves of one page that were made apart,
+/// as on the two sides of a broken network, both stand, and the earlier is shown as "Goals (2)".
 struct PageBook {
-  struct Page {
-    std::uint64_t version = 0;  ///< Higher for each edit. It is 0 for a page that came from format 1.
-    std::vector<Id> cameras;    ///< None, once it is deleted.
-
-    auto operator<=>(const Page&) const = default;
-  };
-
-  std::map<std::string, Page> entries;
+  std::map<std::string, OlderPage> entries;  ///< Those of earlier releases. None is ever added.
   /// Format 1 had one version for all pages, and no record of deletions. So only the newest such book counts.
   std::uint64_t format1_version = 0;
+  std::vector<PageSave> saves;  ///< Those that stand, the newest first.
+  /// By a save's id, the version of the edit that replaced it.
+  std::map<std::uint64_t, std::uint64_t> replaced;
 
   bool operator==(const PageBook&) const = default;
 
-  /// Those that are not deleted.
   Pages pages() const;
   /// Changes with every edit.
   std::uint64_t digest() const;
-  /// Keeps the newer of each page.
+  /// Takes in the other's saves and replacements.
   void merge(const PageBook& other);
   /// Each replaces the page of its name, or deletes it if it has no cameras. Their version is at least
   /// `time`.
@@ -59,6 +76,8 @@ struct PageExchange {
   std::uint64_t number = 0;  ///< Echoed.
   std::string operator_name;
   PageBook book;
+  /// The router takes the offer only if this is the digest of its own book.
+  std::optional<std::uint64_t> only_onto;
 };
 
 /// A router asks another for the books that changed after that revision of that run's folder.

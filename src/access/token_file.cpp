@@ -255,7 +255,9 @@ std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>
 }
 
 std::string issue_local_token(const Show& show) {
-  std::string token = issue_tokens(show, {{"engineer", {kEveryProduction}, true}}).front();
+  Grant grant{"engineer", {kEveryProduction}, true};
+  grant.expires = std::time(nullptr) + kLocalTokenLife / 1s;
+  std::string token = issue_tokens(show, {grant}).front();
   write_secret_file(local_token_file(show.secrets), token + "\n");
   return token;
 }

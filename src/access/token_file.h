@@ -12,6 +12,9 @@ namespace framelock {
 /// A panel has no token. Its operator is this and its address.
 inline constexpr std::string_view kPanelOperator = "panel ";
 
+/// Of the token that `framelock init` leaves in clear.
+inline constexpr std::chrono::days kLocalTokenLife{30};
+
 /// Names are refused if they have one, so that they cannot forge a line of a log or drive a terminal.
 bool has_control_character(std::string_view text);
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <atomic>
-
 #include "access/token_sync.h"
+#include "io/patient_saver.h"
 #include "io/service_thread.h"
 
 namespace framelock {
@@ -24,14 +23,13 @@ class TokenKeeper {
   NodeConfig config_;
   Latest<std::filesystem::path> secrets_;  ///< A reload may move the folder.
   std::optional<std::array<std::int64_t, 4>> file_version_;
+  // What was last given to the saver.
   std::shared_ptr<const TokenTable> saved_;
   Secret saved_under_{};
   std::shared_ptr<const std::set<std::string>> noted_;
   Latest<std::string> read_trouble_;
-  Latest<std::string> save_trouble_;
-  std::atomic<int> checks_since_save_ = 0;  ///< The reader's, since the saver last ended a turn.
   ServiceThread reader_;
-  ServiceThread saver_;
+  PatientSaver saver_;
 };
 
 }  // namespace framelock

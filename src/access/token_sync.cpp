@@ -69,6 +69,7 @@ void TokenSync::on_show() {
 MonoTime TokenSync::poll(MonoTime now) {
   if (now < next_round_) return next_round_;
   started_ = started_.value_or(now);
+  on_round();
   for (auto& [id, partner] : partners_) {
     const bool is_pressing = std::exchange(partner.has_news, false) ||
                              (partner.is_witness && partner.confirmed_until < now + kShortLease);

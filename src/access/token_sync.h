@@ -59,7 +59,9 @@ class TokenSync {
   /// after it has compared with another, so these are dead at every desk within a lease.
   const Latest<std::set<std::string>>& withdrawn_everywhere() const { return withdrawn_everywhere_; }
 
-  /// Set it before the node's threads start.
+  // Set these before the node's threads start.
+  /// Called on each slow beat, and as soon as the table has changed.
+  std::function<void()> on_round = [] {};
   std::function<void(const Show&)> on_new_show = [](const Show& /*show*/) {};
 
  private:

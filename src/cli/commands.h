@@ -23,6 +23,7 @@ void add_hand_off(CLI::App& app);
 void add_take(CLI::App& app);
 void add_status(CLI::App& app);
 void add_incidents(CLI::App& app);
+void add_start(CLI::App& app);
 void add_token(CLI::App& app);
 
 // Rehearsing.

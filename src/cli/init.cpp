@@ -39,9 +39,9 @@ void init(InitOptions options) {
     throw std::system_error(errno, std::generic_category(), file.string());
   }
   fmt::print(
-      "Wrote {0}, and in {1} an engineer's token and the secret bundles of {2} nodes.\n"
+      "Wrote {0}, and in {1} an engineer's token for {3} days and the secret bundles of {2} nodes.\n"
       "Put it on air with: framelock up {0}\n",
-      file.string(), show->secrets.string(), bundles.size());
+      file.string(), show->secrets.string(), bundles.size(), kLocalTokenLife.count());
 }
 
 void write_secrets(const fs::path& file) {

@@ -38,6 +38,7 @@ int run(int argc, char** argv) {
 
   // Operating.
   add_take(app);
+  add_start(app);
   add_status(app);
   add_incidents(app);
   add_token(app);

@@ -93,7 +93,7 @@ class NodeProcess {
     if (config_.nmos.listen.is_set()) nmos_.emplace(numbered_, config_.id, platform());
   }
 
-  NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_}; }
+  NodeSetup setup() { return {running_.show(), config_.id, keyring_, host_, TimeNote(notes_folder(), *running_.show(), config_.id).read()}; }
   rtp::Setup service_setup() const { return {nmos_ ? nmos_->show() : numbered_, config_.id, platform()}; }
   const NodeConfig& config() const { return config_; }
   std::filesystem::path show_file() const { return options_.show_file; }

@@ -77,7 +77,7 @@ struct Request {
   }
 
   void send(const std::string& target, const std::string& done) const {
-    const json answer = is_dated ? desk.post_dated(target, body) : desk.post(target, body);
+    const json answer = desk.post_dated(target, body);
     const std::string result = answer.value("result", "ack");
     if (as_json) {
       fmt::print("{}\n", answer.dump());
@@ -103,7 +103,6 @@ struct Request {
   DeskClient desk;
   json body = json::object();
   bool as_json = false;
-  bool is_dated = true;
 };
 
 Request& add_request(CLI::App& app, const std::string& name, const std::string& description,
@@ -168,12 +167,6 @@ void add_take(CLI::App& app) {
 
   add_lock(app, "lock", "Keep other operators off an output");
   add_lock(app, "unlock", "Open an output to other operators again");
-
-  Request& start =
-      add_request(app, "start", "Start a production that waits for an order, and lose what its alarm says",
-                  "/v1/starts", "ordered: `framelock status` shows when it is live");
-  start.is_dated = false;
-  start.add_field<std::string>("production", "/production", "Such as world")->required();
 }
 
 }  // namespace framelock

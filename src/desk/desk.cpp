@@ -104,8 +104,8 @@ void Desk::order_start(MonoTime now, Id production) {
 }
 
 void Desk::on_show(MonoTime now) {
-  for (const auto& [id, production] : show().productions) {
-    for (const Id router : production.routers) keep(now, router, Attention::kIdle);
+  for (const auto& [id, node] : show().nodes) {
+    if (node.role == Role::kRouter) keep(now, id, Attention::kIdle);  // Spares hold pages too.
   }
   parts_->views.on_show(now);
   parts_->tokens.on_show();

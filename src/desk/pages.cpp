@@ -11,6 +11,7 @@ constexpr Duration kAskEvery = 200ms;
 /// With enough answers in hand, this is how long the others are waited for.
 constexpr Duration kWaitForAll = 500ms;
 constexpr Duration kGiveUp = 3s;
+constexpr int kMostTimesOvertaken = 8;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ void DeskPages::edit(MonoTime now, const std::string& operator_name, PageEdits e
     return queue.jobs.back().callers.push_back(std::move(done));
   if (queue.jobs.size() >= kMaxJobs) return done(Failure::kBusy, {});
   queue.jobs.push_back({std::move(edits), {std::move(done)}});
-  if (queue.jobs.size() == 1) begin_round(now, queue, {}, false);
+  if (queue.jobs.size() == 1) begin_round(now, queue, {});
 }
 
 bool DeskPages::on_message(MonoTime now, const Message& message) {
@@ -44,55 +45,78 @@ MonoTime DeskPages::poll(MonoTime now) {
   return next_look_;
 }
 
-void DeskPages::begin_round(MonoTime now, Queue& queue, PageBook offered, bool is_writing) {
-  queue.round = {node_.host().random(), std::move(offered), is_writing, {}, now, now};
-  next_look_ = now;
+void DeskPages::begin_round(MonoTime now, Queue& queue, Round round) {
+  round.number = node_.host().random();
+  round.began = round.next_ask = next_look_ = now;
+  queue.round = std::move(round);
 }
 
 void DeskPages::advance(MonoTime now, const std::string& operator_name, Queue& queue) {
   Round& round = queue.round;
-  std::vector<Id> silent;
+  const bool is_patient = now < round.began + kWaitForAll;
+  if (round.step == Step::kJudge) {
+    if (const PageBook* judges = lookup(round.answers, round.judge)) return take_verdict(now, queue, *judges);
+    if (is_patient) return ask(now, operator_name, round, {round.judge});
+    // The judge may have taken it before it fell silent, so the edit can no longer be refused.
+    return begin_round(now, queue, {Step::kWrite, round.offered, round.may_be_old});
+  }
+  std::vector<Id> awaited;
+  std::size_t unheard = 0;
   for (const auto& [id, node] : node_.show().nodes) {
-    if (node.role == Role::kRouter && !round.answers.contains(id) && node_.link(now, id).up)
-      silent.push_back(id);
+    if (node.role != Role::kRouter || round.answers.contains(id)) continue;
+    ++unheard;
+    if (node_.link(now, id).up) awaited.push_back(id);
   }
-  if (round.answers.size() < kDisksNeeded || (!silent.empty() && now < round.began + kWaitForAll)) {
-    if (now >= round.began + kGiveUp) return finish(now, queue, Failure::kNoRouters);
-    if (now < round.next_ask) return;
-    round.next_ask = now + kAskEvery;
-    const PageMessage ask = PageExchange{round.number, operator_name, round.offered};
-    for (const Id router : silent) node_.send(now, router, Topic::kPages, ask);
-    return;
+  if (round.answers.size() < kDisksNeeded || (!awaited.empty() && is_patient)) {
+    if (now >= round.began + kGiveUp) return finish(now, queue, Failure::kNoRouters, {});
+    return ask(now, operator_name, round, awaited);
   }
-  const PageEdits& edits = queue.jobs.front().edits;
-  PageBook book = round.offered;
-  for (const auto& [router, held] : round.answers) book.merge(held);
-  if (round.is_writing) {
-    // Another desk's edit may have overtaken this one on its way.
-    const bool is_lost = edits.made_from && std::ranges::any_of(edits.pages, [&](const auto& page) {
-                           const auto* held = lookup(book.entries, page.first);
-                           return held != nullptr && held->cameras != page.second;
-                         });
-    return finish(now, queue, is_lost ? Failure::kChanged : Failure::kNone, round.offered);
-  }
-
-  if (edits.made_from && *edits.made_from != book.digest()) return finish(now, queue, Failure::kChanged);
-  // Edits at two desks at once may together have passed the limit. Those pages can still be changed.
-  const std::size_t most = std::max(kMaxPages, book.pages().size());
-  // The time decides between edits of one page that were made on two sides of a broken network. It is
-  // that of the reading, so that a desk which is held up after that undoes no newer edit.
-  const Timebase& timebase = node_.timebase();
-  book.edit(edits.pages, timebase.locked ? timebase.show(round.began).time_since_epoch() / 1us : 0);
-  if (book.pages().size() > most) return finish(now, queue, Failure::kTooManyPages);
-  if (std::ranges::any_of(round.answers, [&](const auto& answer) { return answer.second != book; }))
-    return begin_round(now, queue, std::move(book), true);
-  finish(now, queue, Failure::kNone, book);
+  if (round.step == Step::kRead) return take_reading(now, queue, unheard);
+  finish(now, queue, Failure::kNone, {round.offered, round.may_be_old});
 }
 
-void DeskPages::finish(MonoTime now, Queue& queue, Failure failure, const PageBook& book) {
-  for (const Done& done : queue.jobs.front().callers) done(failure, book);
+void DeskPages::ask(MonoTime now, const std::string& operator_name, Round& round,
+                    const std::vector<Id>& routers) {
+  if (now < round.next_ask) return;
+  round.next_ask = now + kAskEvery;
+  const PageMessage offer = PageExchange{round.number, operator_name, round.offered, round.judges_digest};
+  for (const Id router : routers) node_.send(now, router, Topic::kPages, offer);
+}
+
+void DeskPages::take_reading(MonoTime now, Queue& queue, std::size_t unheard) {
+  const Round& round = queue.round;
+  const PageEdits& edits = queue.jobs.front().edits;
+  PageBook book;
+  for (const auto& [router, held] : round.answers) book.merge(held);
+  if (edits.made_from && *edits.made_from != book.digest()) return finish(now, queue, Failure::kChanged, {});
+  // Edits that were made apart may together have passed the limit. Those pages can still be changed.
+  const std::size_t most = std::max(kMaxPages, book.pages().size());
+  // Of two saves that were made apart, the later keeps the page's name.
+  const Timebase& timebase = node_.timebase();
+  book.edit(edits.pages, timebase.locked ? timebase.show(round.began).time_since_epoch() / 1us : 0);
+  if (book.pages().size() > most) return finish(now, queue, Failure::kTooManyPages, {});
+
+  const bool may_be_old = unheard >= kDisksNeeded;
+  if (std::ranges::all_of(round.answers, [&](const auto& answer) { return answer.second == book; }))
+    return finish(now, queue, Failure::kNone, {book, may_be_old});
+  if (edits.pages.empty()) return begin_round(now, queue, {Step::kWrite, book, may_be_old});
+  const auto& [judge, judges] = *round.answers.begin();
+  begin_round(now, queue, {Step::kJudge, book, may_be_old, judge, judges.digest()});
+}
+
+void DeskPages::take_verdict(MonoTime now, Queue& queue, const PageBook& judges) {
+  PageBook with_edit = judges;
+  with_edit.merge(queue.round.offered);
+  if (with_edit == judges) return begin_round(now, queue, {Step::kWrite, judges, queue.round.may_be_old});
+  if (++queue.jobs.front().times_overtaken > kMostTimesOvertaken)
+    return finish(now, queue, Failure::kBusy, {});
+  begin_round(now, queue, {});
+}
+
+void DeskPages::finish(MonoTime now, Queue& queue, Failure failure, const Reading& reading) {
+  for (const Done& done : queue.jobs.front().callers) done(failure, reading);
   queue.jobs.pop_front();
-  if (!queue.jobs.empty()) begin_round(now, queue, {}, false);
+  if (!queue.jobs.empty()) begin_round(now, queue, {});
 }
 
 }  // namespace framelock

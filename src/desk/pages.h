@@ -9,11 +9,19 @@ namespace framelock {
 
 /// Reads and edits operators' pages, which the routers keep. It merges the copies of all that it has a link
 /// to, and writes the result back unless they agree.
+///
+/// An edit goes first to one router, the **judge**, which takes it only if nothing has changed since the
+/// reading. Desks that hear the same routers choose the same judge, so their edits take turns. Those that do
+/// not may each save the same page, and the book then keeps both.
 class DeskPages {
  public:
   enum class Failure : std::uint8_t { kNone, kTooManyPages, kChanged, kBusy, kNoRouters };
-  /// The book is what two disks now hold, unless it failed.
-  using Done = std::function<void(Failure, const PageBook&)>;
+  struct Reading {
+    PageBook book;  ///< Two disks now hold it.
+    /// So many routers have not answered that an edit may have been confirmed by those alone.
+    bool may_be_old = false;
+  };
+  using Done = std::function<void(Failure, const Reading&)>;
 
   explicit DeskPages(Node& node) : node_(node) {}
 
@@ -27,12 +35,17 @@ class DeskPages {
   struct Job {
     PageEdits edits;
     std::vector<Done> callers;
+    int times_overtaken = 0;
   };
-  /// One book, offered to every router.
+  enum class Step : std::uint8_t { kRead, kJudge, kWrite };
+  /// One book, offered to the judge or to every router.
   struct Round {
-    std::uint64_t number = 0;
+    Step step = Step::kRead;
     PageBook offered;
-    bool is_writing = false;
+    bool may_be_old = false;  ///< Of the reading.
+    Id judge{};
+    std::optional<std::uint64_t> judges_digest;  ///< In the reading.
+    std::uint64_t number = 0;
     std::map<Id, PageBook> answers;
     MonoTime began;
     MonoTime next_ask;
@@ -43,9 +56,12 @@ class DeskPages {
     Round round;
   };
 
-  void begin_round(MonoTime now, Queue& queue, PageBook offered, bool is_writing);
+  void begin_round(MonoTime now, Queue& queue, Round round);
   void advance(MonoTime now, const std::string& operator_name, Queue& queue);
-  void finish(MonoTime now, Queue& queue, Failure failure, const PageBook& book = {});
+  void ask(MonoTime now, const std::string& operator_name, Round& round, const std::vector<Id>& routers);
+  void take_reading(MonoTime now, Queue& queue, std::size_t unheard);
+  void take_verdict(MonoTime now, Queue& queue, const PageBook& judges);
+  void finish(MonoTime now, Queue& queue, Failure failure, const Reading& reading);
 
   Node& node_;
   std::map<std::string, Queue> queues_;  ///< By operator.

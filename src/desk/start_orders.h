@@ -7,6 +7,8 @@ namespace framelock {
 /// Repeats each order to start until its production is live, or for as long as a command would be tried.
 class StartOrders {
  public:
+  static constexpr Duration kLife = 8s;
+
   explicit StartOrders(Node& node) : node_(node) {}
 
   void give(MonoTime now, Id production) { orders_[production] = {now, now}; }
@@ -32,7 +34,6 @@ class StartOrders {
 
  private:
   static constexpr Duration kEvery = 200ms;
-  static constexpr Duration kLife = 8s;
 
   struct Repeating {
     MonoTime due;

@@ -31,6 +31,8 @@ struct Episode {
   bool is_a_start() const { return detail == kOutputStarting; }
   /// Whether a router says that it was down with others, after no orderly stop.
   bool is_a_blackout() const;
+  /// Of its facts, the kind that says most.
+  const Kind& leading_kind() const;
   auto key() const { return std::tie(trouble, things, detail, held_up); }
   /// Soon after its start, when all that began with it has been noticed.
   ShowTime under_way() const { return start + std::min(kAtOnce, (end - start) / 2); }

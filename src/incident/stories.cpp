@@ -54,6 +54,10 @@ std::set<std::string> places_of(const Episode& episode) {
               site + "/" + episode.things.back() + "/" + fact.kind};
     case kCongestion:
       return {fact.subject};
+    case kCamera:
+      // An idle input and an encoder on a wrong rate are two faults, though a gateway finds both as it
+      // starts.
+      return {site + "/" + std::string(episode.leading_kind().title)};
     case kLateness:
       return {first_part(episode.detail)};
     case kRepeats:

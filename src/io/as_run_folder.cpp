@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "io/descriptor.h"
+#include "show/private_file.h"
 
 namespace framelock {
 namespace {
@@ -25,11 +26,6 @@ std::optional<ShowTime> day_in(const fs::path& file) {
 }
 
 }  // namespace
-
-void sync_directory(const fs::path& path) {
-  const Descriptor directory(checked(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path.string()));
-  checked(fsync(directory.get()), path.string());
-}
 
 AsRunFolder::AsRunFolder(fs::path path) : path_(std::move(path)) {
   std::error_code none_yet;
@@ -117,7 +113,7 @@ void AsRunFolder::mark_inherited(ShowTime day) {
   fs::create_directories(path_);
   const std::string mark = mark_of(day);
   const Descriptor made(checked(::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644), mark));
-  sync_directory(path_);
+  sync_folder(path_);
 }
 
 void AsRunFolder::expire_a_day(ShowTime before, Inherited inherited) {

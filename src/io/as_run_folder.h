@@ -6,9 +6,6 @@
 
 namespace framelock {
 
-/// Makes the names in it survive a power cut.
-void sync_directory(const std::filesystem::path& path);
-
 /// A router's as-run log: a file for each day, so that an old day is simply deleted, and damage costs one
 /// day. Every failure is an exception. A corrupt file is first set aside, with ".corrupt" added to its name.
 class AsRunFolder {

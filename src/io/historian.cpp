@@ -49,6 +49,7 @@ Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path
       witness_(self_.id, run_, follows_crash),
       facts_(self_.role == Role::kRouter || self_.role == Role::kDesk ? kMostBytesOfAll : kMostBytesOfOne),
       sync_(self_.id, run_, facts_),
+      time_note_(notes, *show_, self_.id),
       folder_(folder_of(*show_, self_, notes)) {
   if (self_.role == Role::kRouter) pulse_.emplace(self_.store);
   if (pulse_ && follows_crash) last_pulse_ = pulse_->read();
@@ -102,6 +103,7 @@ void Historian::follow(const Look& look) {
   history_.add(look.now, look.status);
   for (Fact& fact : witness_.follow(look.now, look.time, *show_, look.status)) facts_.add(std::move(fact));
   if (pulse_) note_pulse(look);
+  time_note_.follow(look.time);
   if (look.time.locked) facts_.expire(look.time.show(look.now));
   for (const auto& [reader, page] : sync_.poll()) send(reader, Topic::kFacts, encode(page));
   if (self_.role == Role::kDesk) known_.publish({facts_.all(), sync_.is_complete(look.now)});

@@ -9,6 +9,7 @@
 #include "io/fact_file.h"
 #include "io/pulse_file.h"
 #include "io/service_thread.h"
+#include "io/time_note.h"
 #include "node/node.h"
 
 namespace framelock {
@@ -79,6 +80,7 @@ class Historian {
   PathHistory history_;
   std::map<std::pair<Id, std::string>, Fetch> fetches_;
 
+  TimeNote time_note_;
   std::optional<PulseFile> pulse_;      ///< Of a router.
   std::optional<ShowTime> last_pulse_;  ///< Before a crash, until that is reported.
   std::optional<MonoTime> started_;

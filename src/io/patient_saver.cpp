@@ -1,5 +1,7 @@
 #include "io/patient_saver.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace framelock {
@@ -34,10 +36,20 @@ bool PatientSaver::wait(Duration patience) {
 std::string PatientSaver::trouble() const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [what, waiting] : waiting_) {
-    if (!waiting.failure.empty()) return what + " cannot be saved: " + waiting.failure;
-    if (Clock::now() > waiting.since + kHung) return what + " cannot be saved: the disk does not answer";
+    if (std::string trouble = trouble_of(what, waiting); !trouble.empty()) return trouble;
   }
   return "";
+}
+
+std::string PatientSaver::trouble(const std::string& what) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = waiting_.find(what);
+  return found == waiting_.end() ? "" : trouble_of(what, found->second);
+}
+
+std::string PatientSaver::trouble_of(const std::string& what, const Waiting& waiting) {
+  if (!waiting.failure.empty()) return what + " cannot be saved: " + waiting.failure;
+  return Clock::now() > waiting.since + kHung ? what + " cannot be saved: the disk does not answer" : "";
 }
 
 bool PatientSaver::are_all_tried() const {
@@ -55,9 +67,13 @@ void PatientSaver::run(const std::stop_token& stop) {
       const auto save = waiting.save;
       lock.unlock();
       std::string failure = failure_of(*save);
+      // Only this thread writes `failure`.
+      if (!failure.empty() && waiting.failure.empty())
+        spdlog::warn("{} cannot be saved: {}", entry->first, failure);
       lock.lock();
       waiting.failure = std::move(failure);
       waiting.is_tried = waiting.save == save;
+      waiting.since = Clock::now();
       entry = waiting.is_tried && waiting.failure.empty() ? waiting_.erase(entry) : std::next(entry);
     }
     changed_.notify_all();

@@ -20,12 +20,18 @@ class PatientSaver {
 
   /// Replaces any save of `what` that has yet to succeed.
   void save(const std::string& what, Save save);
+  /// Gives up any save of `what`.
+  void forget(const std::string& what) {
+    save(what, [] {});
+  }
   /// Returns true once every save has been tried, or false after `patience`.
   bool wait(Duration patience);
   /// Tries once more what is left, and ends the thread. So does the destructor.
   void finish() { thread_ = {}; }
   /// What is not saved, and why. Empty while the disk keeps up. Any thread may ask.
   std::string trouble() const;
+  /// The same, of one save.
+  std::string trouble(const std::string& what) const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -37,6 +43,7 @@ class PatientSaver {
     std::string failure;
   };
 
+  static std::string trouble_of(const std::string& what, const Waiting& waiting);
   bool are_all_tried() const;
   void run(const std::stop_token& stop);
 

@@ -10,6 +10,7 @@
 #include "migration/replay.h"
 #include "migration/to_present.h"
 #include "schedule/retime.h"
+#include "show/private_file.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -137,7 +138,7 @@ Conversions from_format1(Database& database, const OldRecords& schedules, const 
     }
     inherit(days, std::move(log));
   }
-  sync_directory(folder.parent_path());
+  sync_folder(folder.parent_path());
   return converted;
 }
 

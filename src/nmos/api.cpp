@@ -20,15 +20,6 @@ unsigned status_of(const Json& staged) {
 
 Refusal not_found() { return Refusal("there is nothing at this path", 404); }
 
-Json sent_json(const std::vector<SentStream>& streams) {
-  Json list = Json::array();
-  for (const SentStream& sent : streams)
-    list.push_back({{"to", sent.to.to_string()},
-                    {"from", sent.from ? sent.from->ip_string() : ""},
-                    {"name", sent.name}});
-  return list;
-}
-
 /// One request, as it goes down the path.
 class Exchange {
  public:
@@ -46,7 +37,7 @@ class Exchange {
     if (root.empty()) return list({"x-nmos"});
     if ("/" + root == kRecordPath)
       return get({200, {{"content-type", "application/json"}}, bay_.record(now_)});
-    if ("/" + root == kSentPath) return get_json(sent_json(bay_.sent()));
+    if ("/" + root == kSentPath) return get(sent_response(bay_.sent()));
     if (root != "x-nmos") throw not_found();
     const std::string api = next();
     if (api.empty()) return list({"connection", "node"});
@@ -199,12 +190,24 @@ bool is_accepted_change(const NodeConfig& node, const http::Request& request) {
                         : std::ranges::count(accept, *peer) > 0;
 }
 
+http::Response sent_response(std::span<const SentStream> streams) {
+  Json list = Json::array();
+  for (const SentStream& sent : streams) {
+    list.push_back({{"to", sent.to.to_string()},
+                    {"from", sent.from ? sent.from->ip_string() : ""},
+                    {"name", sent.name}});
+    if (sent.order) list.back()["order"] = time_text(*sent.order);
+  }
+  return http::json_response(200, list);
+}
+
 std::vector<SentStream> read_sent(std::string_view text, Id receiver) {
   std::vector<SentStream> streams;
   for (const Json& sent : parse_json(text)) {
     streams.push_back({Address::parse(sent.at("to").get<std::string>()).value(),
                        Address::parse_ip(sent.at("from").get<std::string>()), receiver,
                        sent.at("name").get<std::string>()});
+    if (sent.contains("order")) streams.back().order = ShowTime(read_time(sent["order"]));
   }
   return streams;
 }

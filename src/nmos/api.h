@@ -17,6 +17,8 @@ bool is_accepted_change(const NodeConfig& node, const http::Request& request);
 /// `elsewhere` is as for PatchBay::patch.
 http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now,
                       std::span<const SentStream> elsewhere = {});
+/// The answer at kSentPath.
+http::Response sent_response(std::span<const SentStream> streams);
 /// Reads that receiver's answer at kSentPath. Throws if it is no such answer.
 std::vector<SentStream> read_sent(std::string_view text, Id receiver);
 

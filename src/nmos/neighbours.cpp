@@ -9,34 +9,46 @@ namespace framelock::nmos {
 namespace {
 
 constexpr Duration kLongestWait = 500ms;
-/// A dead machine must not hold up each of many connections.
-constexpr Duration kPassOverTime = 5s;
 
 }  // namespace
+
+std::vector<SentStream> pooled(const Show& show, const NeighboursAnswers& answers) {
+  std::vector<SentStream> all;
+  for (const auto& [receiver, streams] : answers) {
+    const std::vector<SentStream>* twins = lookup(answers, show.nodes.at(receiver).twin);
+    for (const SentStream& sent : streams) {
+      const auto is_same = [&](const SentStream& other) { return other.order && other.to == sent.to; };
+      all.push_back(sent);
+      if (twins != nullptr && std::ranges::none_of(*twins, is_same)) all.back().order.reset();
+    }
+  }
+  return all;
+}
 
 std::vector<SentStream> Neighbours::ask(const Show& show, Id self) {
   const NodeConfig& own = show.nodes.at(self);
   const MonoTime start = platform_.now();
-  const auto ask_one = [this, start](const NodeConfig* node, MonoTime* passed_over_until) {
+  const auto ask_one = [](const NodeConfig* node) {
+    const http::Remote remote{node->nmos.listen.ip_string(), node->nmos.listen.port};
+    return read_sent(http::fetch(remote, {"GET", kSentPath}, kLongestWait).body, node->id);
+  };
+  std::map<Id, std::future<std::vector<SentStream>>> asked;
+  for (const auto& [id, node] : show.nodes) {
+    if (own.role != Role::kReceiver || node.role != Role::kReceiver) continue;
+    if (id == self || id == own.twin || !node.nmos.listen.is_set()) continue;
+    if (start >= passed_over_until_.try_emplace(id, start).first->second)
+      asked[id] = std::async(std::launch::async, ask_one, &node);
+  }
+  NeighboursAnswers answers;
+  for (auto& [id, answer] : asked) {
     try {
-      const http::Remote remote{node->nmos.listen.ip_string(), node->nmos.listen.port};
-      return read_sent(http::fetch(remote, {"GET", kSentPath}, kLongestWait).body, node->id);
+      answers.emplace(id, answer.get());
     } catch (const std::exception&) {
       if (const MonoTime now = platform_.now(); now - start >= kLongestWait)
-        *passed_over_until = now + kPassOverTime;
-      return std::vector<SentStream>();
+        passed_over_until_[id] = now + pass_over_;
     }
-  };
-  std::vector<std::future<std::vector<SentStream>>> answers;
-  for (const auto& [id, node] : show.nodes) {
-    if (own.role != Role::kReceiver || node.role != Role::kReceiver || node.site != own.site) continue;
-    if (id == self || id == own.twin || !node.nmos.listen.is_set()) continue;
-    MonoTime& until = passed_over_until_.try_emplace(id, start).first->second;
-    if (start >= until) answers.push_back(std::async(std::launch::async, ask_one, &node, &until));
   }
-  std::vector<SentStream> sent;
-  for (auto& answer : answers) std::ranges::copy(answer.get(), std::back_inserter(sent));
-  return sent;
+  return pooled(show, answers);
 }
 
 }  // namespace framelock::nmos

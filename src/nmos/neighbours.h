@@ -1,4 +1,4 @@
-// Asks the other receivers of a hub what they send, so that a connection cannot take an address of theirs.
+// Asks the show's other receivers what they send, so that each address has one owner.
 #pragma once
 
 #include "io/platform.h"
@@ -6,16 +6,25 @@
 
 namespace framelock::nmos {
 
+/// What each receiver that answered has said, by its id.
+using NeighboursAnswers = std::map<Id, std::vector<SentStream>>;
+
+/// All of them together. A twin that has just woken may have old news, so a stream keeps its `order`, and can
+/// take an address from another, only if the other twin says the same or nothing.
+std::vector<SentStream> pooled(const Show& show, const NeighboursAnswers& answers);
+
 class Neighbours {
  public:
-  explicit Neighbours(const Platform& platform) : platform_(platform) {}
+  /// One that has kept it waiting is not asked again for `pass_over`.
+  Neighbours(const Platform& platform, Duration pass_over) : platform_(platform), pass_over_(pass_over) {}
 
   /// Waits for their answers. One that gives none counts as sending nothing, so that a control system can
-  /// put another receiver in the place of a dead one.
+  /// put another receiver in the place of a dead one. If it comes back, it gives way (PatchBay::hear).
   std::vector<SentStream> ask(const Show& show, Id self);
 
  private:
   const Platform& platform_;
+  Duration pass_over_;
   std::map<Id, MonoTime> passed_over_until_;
 };
 

@@ -64,10 +64,10 @@ void PatchBay::reload(ShowPtr show, Machine machine) {
       continue;
     if (is_scheduled(old.key)) were_scheduled.push_back(old.key);
     staged_.erase(old.key);
-    replaced_.erase(old.key);
     troubles_.erase(old.key);
   }
   active_.clear();
+  replaced_.clear();
   called_off_.clear();
   take_up(before);
   for (const std::string& key : were_scheduled) {
@@ -122,10 +122,11 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
     }
     if (is_scheduled(stream.key) && is_void(staged_[stream.key]))
       staged_.erase(keys.emplace_back(stream.key));
-    if (const auto made = record.find(stream, Part::kActive);
-        made && !is_void(*made) && outranks(stream, *made, active(stream))) {
+    for (const Part part : {Part::kReplaced, Part::kActive}) {
+      const auto made = record.find(stream, part);
+      if (!made || is_void(*made) || !outranks(stream, *made, active(stream))) continue;
       if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);
-      active_[keys.emplace_back(stream.key)] = *made;
+      set_active(keys.emplace_back(stream.key), *made);
     }
     if (auto next = record.find(stream, Part::kScheduled);
         next && !is_void(*next) && next->order > last_order(stream)) {
@@ -135,6 +136,24 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
     called_off.forget_before(active(stream).order);
   }
   return keys;
+}
+
+const Connection* PatchBay::replaced_by(const std::string& key, const Connection& next) const {
+  if (!next.activation.is_scheduled()) return nullptr;
+  const Connection* const present = lookup(active_, key);
+  // Twins' copies of one activation differ a little in their orders.
+  const bool is_same = present != nullptr && present->activation.is_scheduled() &&
+                       next.order < present->order + kToNextRequest;
+  return is_same ? lookup(replaced_, key) : present;
+}
+
+void PatchBay::set_active(const std::string& key, const Connection& next) {
+  if (const Connection* const replaced = replaced_by(key, next)) {
+    replaced_[key] = Connection(*replaced);
+  } else {
+    replaced_.erase(key);
+  }
+  active_[key] = next;
 }
 
 CalledOff PatchBay::unmade(const Stream& stream, Record& told) const {
@@ -185,9 +204,60 @@ void PatchBay::settle() {
   connect();
 }
 
+void PatchBay::hear(std::span<const SentStream> elsewhere) {
+  in_use_elsewhere_.clear();
+  std::ranges::copy_if(elsewhere, std::back_inserter(in_use_elsewhere_),
+                       [](const SentStream& sent) { return sent.order.has_value(); });
+  if (in_use_elsewhere_.empty()) return;
+  const auto clashes = conflicts_in(active_, in_use_elsewhere_);
+  bool has_yielded = false;
+  for (const Stream& stream : streams_) {
+    while (clashes.contains(stream.key) && yield(stream)) has_yielded = true;
+  }
+  if (!has_yielded) return;
+  settle();
+  save();
+}
+
+bool PatchBay::yield(const Stream& stream) {
+  const Connection own = active(stream);
+  if (!active_.contains(stream.key) || !own.is_enabled) return false;
+  const auto conflict_with = [&](const std::vector<SentStream>& others) -> std::optional<std::string> {
+    const auto conflicts = conflicts_in(active_, others);
+    return conflicts.contains(stream.key) ? std::optional(conflicts.at(stream.key)) : std::nullopt;
+  };
+  std::vector<SentStream> later = in_use_elsewhere_;
+  std::erase_if(later, [&](const SentStream& sent) { return sent.order <= own.order; });
+  const std::optional<std::string> cause = conflict_with(later);
+  if (!cause) return false;
+
+  std::vector<SentStream> there_first = later;
+  std::erase_if(there_first, [&](const SentStream& sent) { return sent.order > own.activation.time; });
+  if (own.activation.is_scheduled() && conflict_with(there_first)) {
+    // It would have been refused at its time, had this node heard. So the stream goes back to where it was.
+    called_off_.at(stream.key).add(own.order - kToCancel, own.order + kToCancel);
+    Record nothing_new;
+    take_up(nothing_new);
+    if (!is_scheduled(stream.key)) staged_.erase(stream.key);
+    troubles_[stream.key] = not_made(*cause);
+  } else {
+    give_way(stream, *cause, later);
+    // This is no loss to one twin's show file, so the other's whole copy must not bring it back.
+    active_.at(stream.key).order = own.order + 1ns;
+  }
+  return true;
+}
+
+PatchBay PatchBay::trial() const {
+  PatchBay copy = *this;
+  copy.save_ = [](const std::string& /*record*/) {};
+  return copy;
+}
+
 /// One leg is enough, if the other can then stay. One that is as the file has it was not connected, so it
 /// goes first.
-void PatchBay::give_way(const Stream& stream, const std::string& cause) {
+void PatchBay::give_way(const Stream& stream, const std::string& cause,
+                        std::span<const SentStream> elsewhere) {
   if (!is_scheduled(stream.key)) staged_.erase(stream.key);
   Connection& connection = active_.at(stream.key);
   connection.gave_way = cause;
@@ -196,7 +266,7 @@ void PatchBay::give_way(const Stream& stream, const std::string& cause) {
     const std::size_t first = connection.legs[0] == stream.legs[0] ? 0 : 1;
     for (const std::size_t leg : {first, 1 - first}) {
       connection.legs[leg].is_enabled = false;
-      if (!conflicts_in(active_).contains(stream.key)) return;
+      if (!conflicts_in(active_, elsewhere).contains(stream.key)) return;
       connection.legs[leg].is_enabled = true;
     }
   }
@@ -227,8 +297,11 @@ Record PatchBay::record_of(const Connections& active, const Batch& staged,
                            const CalledOffs& called_off) const {
   Record record;
   for (const Stream& stream : streams_) {
-    if (const Connection* connection = lookup(active, stream.key))
+    if (const Connection* connection = lookup(active, stream.key)) {
       record.add(stream, Part::kActive, *connection);
+      if (const Connection* replaced = replaced_by(stream.key, *connection))
+        record.add(stream, Part::kReplaced, *replaced);
+    }
     if (const Staged* next = lookup(staged, stream.key); next != nullptr && next->activation.is_scheduled())
       record.add(stream, Part::kScheduled, next->connection(stream));
     record.add(stream, called_off.at(stream.key));
@@ -239,10 +312,10 @@ Record PatchBay::record_of(const Connections& active, const Batch& staged,
 std::vector<SentStream> PatchBay::sent() const {
   Batch scheduled = staged_;
   std::erase_if(scheduled, [](const auto& entry) { return !entry.second.activation.is_scheduled(); });
-  std::vector<SentStream> sent = sent_by(*connected_, self_);
+  std::vector<SentStream> sent = sent_by(*connected_, self_, streams_, active_);
   if (scheduled.empty()) return sent;
   const Show later = with_connections(*file_, self_, machine_, streams_, with(scheduled));
-  std::ranges::copy(sent_by(later, self_), std::back_inserter(sent));
+  std::ranges::copy(sent_by(later, self_, streams_), std::back_inserter(sent));
   return sent;
 }
 
@@ -282,6 +355,7 @@ ShowTime PatchBay::last_order(const Stream& stream) const {
 std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches, ShowTime now,
                                               std::span<const SentStream> elsewhere) {
   poll(now);
+  in_use_elsewhere_.clear();  // It may be older than `elsewhere`, by which a booking is about to be accepted.
   std::vector<Answer> answers;
   Batch batch;
   for (const auto& [id, body] : patches) {
@@ -331,7 +405,7 @@ void PatchBay::poll(ShowTime now) {
     staged.activation = {};
   }
   Refusals broken;
-  judge(due, broken);
+  judge(due, broken, in_use_elsewhere_);
   Refusals refusals = broken;
   activate(due, refusals);
   // A refusal is recorded, or a twin that was down would make it whenever it came back.
@@ -383,12 +457,8 @@ void PatchBay::activate(const Batch& batch, Refusals& refusals) {
     staged[key] = {next.parameters};
     called_off.at(key).forget_before(next.order);
   }
-  const Connections before = active_;
   if (!commit(with(batch), std::move(staged), std::move(called_off), batch, refusals)) return;
-  for (const auto& [key, next] : batch) {
-    if (const Connection* connection = lookup(before, key)) replaced_[key] = *connection;
-    troubles_.erase(key);
-  }
+  for (const auto& [key, next] : batch) troubles_.erase(key);
   connect();
 }
 
@@ -404,7 +474,7 @@ void PatchBay::schedule(const Batch& batch, Refusals& refusals) {
   commit(active_, std::move(staged), std::move(called_off), batch, refusals);
 }
 
-bool PatchBay::commit(Connections active, Batch staged, CalledOffs called_off, const Batch& batch,
+bool PatchBay::commit(const Connections& active, Batch staged, CalledOffs called_off, const Batch& batch,
                       Refusals& refusals) {
   std::string text = record_of(active, staged, called_off).text();
   try {
@@ -415,7 +485,7 @@ bool PatchBay::commit(Connections active, Batch staged, CalledOffs called_off, c
   }
   saved_ = std::move(text);
   save_error_.clear();
-  active_ = std::move(active);
+  for (const auto& [key, connection] : active) set_active(key, connection);
   staged_ = std::move(staged);
   called_off_ = std::move(called_off);
   return true;

@@ -31,6 +31,13 @@ class PatchBay {
 
   /// What this receiver and its twin send, or are scheduled to.
   std::vector<SentStream> sent() const;
+  /// Whether a control system has made or scheduled any connection.
+  bool has_connections() const { return !active_.empty() || due(); }
+  /// Takes what other receivers have `sent`. A connection gives way if a later request has given its address
+  /// to one of them, and a scheduled activation is not made at an address that is in use.
+  void hear(std::span<const SentStream> elsewhere);
+  /// A copy that saves nothing, on which requests can be tried.
+  PatchBay trial() const;
 
   struct Patch {
     std::string id;
@@ -83,7 +90,7 @@ class PatchBay {
   /// Those of the batch that are not scheduled cancel what was.
   void schedule(const Batch& batch, Refusals& refusals);
   /// Saves these, and then takes them. If it cannot, the batch is refused.
-  bool commit(Connections active, Batch staged, CalledOffs called_off, const Batch& batch,
+  bool commit(const Connections& active, Batch staged, CalledOffs called_off, const Batch& batch,
               Refusals& refusals);
   /// Returns the keys of the streams of which it had later news. A scheduled time is put off by `lag`.
   std::vector<std::string> take_up(Record& record, Duration lag = {});
@@ -92,10 +99,15 @@ class PatchBay {
   /// Of the activations that are made in `merged`, but were not by both twins, calls off the first that
   /// breaks a rule there.
   bool refuse_one_of(const PatchBay& merged, Record& told);
-  void give_way(const Stream& stream, const std::string& cause);
+  void give_way(const Stream& stream, const std::string& cause, std::span<const SentStream> elsewhere = {});
+  /// Gives way, if any of `in_use_elsewhere_` is later and in its way.
+  bool yield(const Stream& stream);
   void settle();
   void connect();
   Record record_of(const Connections& active, const Batch& staged, const CalledOffs& called_off) const;
+  /// What a stream would go back to, if `next` were its active connection and were called off.
+  const Connection* replaced_by(const std::string& key, const Connection& next) const;
+  void set_active(const std::string& key, const Connection& next);
 
   ShowPtr file_;
   Id self_;
@@ -104,10 +116,10 @@ class PatchBay {
   std::vector<Stream> streams_;
   Batch staged_;  ///< Without an entry, what is active is staged.
   Connections active_;
-  /// What each stream had before its last activation here, in case a twin has called that off. It is not
-  /// saved.
+  /// What each stream had before its last activation, in case that was scheduled and is called off.
   Connections replaced_;
-  CalledOffs called_off_;  ///< It has every stream.
+  std::vector<SentStream> in_use_elsewhere_;  ///< As last heard.
+  CalledOffs called_off_;                     ///< It has every stream.
   ShowPtr connected_;
   std::string saved_;
   std::string save_error_;

@@ -15,7 +15,8 @@ constexpr int kFormat = 1;
 constexpr const char* kCopies = "streams_again";
 
 std::string key_of(const Stream& stream, Record::Part part) {
-  return stream.key + (part == Record::Part::kScheduled ? " scheduled" : "");
+  constexpr std::array kEndings{"", " scheduled", " replaced"};
+  return stream.key + kEndings.at(static_cast<std::size_t>(part));
 }
 
 std::string key_of_called_off(const Stream& stream) { return stream.key + " called off"; }

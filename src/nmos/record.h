@@ -12,8 +12,8 @@ class Record {
   /// Takes every entry that is whole.
   explicit Record(std::string_view text);
 
-  /// It is active, or scheduled for its activation's time.
-  enum class Part : std::uint8_t { kActive, kScheduled };
+  /// It is active, or scheduled for its activation's time, or what a scheduled activation has replaced.
+  enum class Part : std::uint8_t { kActive, kScheduled, kReplaced };
 
   void add(const Stream& stream, Part part, const Connection& connection);
   /// What is left of the stream's entry: the legs that the show file still has as it had them then. An entry

@@ -118,6 +118,18 @@ std::vector<Claim> claims_of(const Delivery& delivery, const RtpOutput& rtp, std
   return claims;
 }
 
+/// On both legs, if the receiver has a twin. An input has none.
+std::vector<Claim> claims_of(const Show& show, Id self, const Stream& stream) {
+  if (!stream.is_sender()) return {};
+  std::vector<Claim> claims;
+  for (const Id receiver : show.nodes.at(self).with_twin()) {
+    const Delivery& delivery = *show.outputs.at(stream.subject).delivery_to(receiver);
+    std::ranges::copy(claims_of(delivery, delivery.rtp[stream.index], stream.layer),
+                      std::back_inserter(claims));
+  }
+  return claims;
+}
+
 std::multimap<Address, Claim> all_claims(const Show& show) {
   std::multimap<Address, Claim> claims;
   for (const auto& [id, output] : show.outputs) {
@@ -164,11 +176,8 @@ std::map<std::string, std::string> sender_conflicts(const Show& show, Id self,
   for (const SentStream& sent : elsewhere) claims.emplace(sent.to, Claim{sent});
   std::map<std::string, std::string> conflicts;
   for (const Stream& stream : streams) {
-    for (const Id receiver : show.nodes.at(self).with_twin()) {
-      const Delivery& delivery = *show.outputs.at(stream.subject).delivery_to(receiver);
-      for (const Claim& claim : claims_of(delivery, delivery.rtp[stream.index], stream.layer)) {
-        if (const auto conflict = conflict_of(show, claims, claim)) conflicts[stream.key] = *conflict;
-      }
+    for (const Claim& claim : claims_of(show, self, stream)) {
+      if (const auto conflict = conflict_of(show, claims, claim)) conflicts[stream.key] = *conflict;
     }
   }
   return conflicts;
@@ -195,11 +204,15 @@ Show with_connections(Show show, Id self, const Machine& machine, std::span<cons
   return show;
 }
 
-std::vector<SentStream> sent_by(const Show& connected, Id receiver) {
-  const std::vector<Id> twins = connected.nodes.at(receiver).with_twin();
+std::vector<SentStream> sent_by(const Show& connected, Id self, std::span<const Stream> streams,
+                                const Connections& made) {
   std::vector<SentStream> sent;
-  for (const auto& [to, claim] : all_claims(connected)) {
-    if (claim.is_on && std::ranges::count(twins, claim.sent.receiver) > 0) sent.push_back(claim.sent);
+  for (const Stream& stream : streams) {
+    const Connection* const connection = lookup(made, stream.key);
+    for (Claim& claim : claims_of(connected, self, stream)) {
+      if (connection != nullptr) claim.sent.order = connection->order;
+      if (claim.is_on) sent.push_back(claim.sent);
+    }
   }
   return sent;
 }

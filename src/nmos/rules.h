@@ -12,8 +12,9 @@ namespace framelock::nmos {
 Show with_connections(Show show, Id self, const Machine& machine, std::span<const Stream> streams,
                       const Connections& connections);
 
-/// What a receiver and its twin send in that show.
-std::vector<SentStream> sent_by(const Show& connected, Id receiver);
+/// What a receiver and its twin send in that show. Those in `made` have their orders.
+std::vector<SentStream> sent_by(const Show& connected, Id self, std::span<const Stream> streams,
+                                const Connections& made = {});
 
 /// Why streams cannot be as they are in that show, by Stream::key. Each of two that collide has an entry.
 /// `elsewhere` is what other receivers have said that they send.

@@ -22,6 +22,9 @@ constexpr Duration kLongestWait = 1s;
 constexpr Duration kSurveyInterval = 5s;
 constexpr Duration kRegistryInterval = 100ms;
 constexpr Duration kTwinInterval = 250ms;
+constexpr Duration kLookoutInterval = 500ms;
+/// A dead machine must not hold up each of many connections.
+constexpr Duration kPassOverTime = 5s;
 constexpr Duration kRequestTime = 2s;
 /// A twin that has been given a change asks with this, and is asked back at once.
 constexpr const char* kWithNews = "?news";
@@ -41,8 +44,8 @@ Machine this_machine() {
 
 }  // namespace
 
-/// One thread owns the patch bay. The registry, the twin and the other receivers have one each, since any may
-/// be slow to answer.
+/// One thread owns the patch bay. The registry and the twin have one each, and the other receivers two, since
+/// any may be slow to answer.
 class Server::Parts final : private http::Handler {
  public:
   Parts(ShowPtr show, Id self, const Platform& platform)
@@ -64,15 +67,19 @@ class Server::Parts final : private http::Handler {
   void start(std::function<void(const ShowPtr&)> connect) {
     connect_ = std::move(connect);
     thread_.every(kSurveyInterval, [this] { survey(); });
+    thread_.post([this] { look_out(); });
+    thread_.every(kLookoutInterval, [this] { look_out(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
     twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
-    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_})
+    for (ServiceThread* thread :
+         {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
       thread->start();
   }
 
   void stop() {
     is_stopping_ = true;
-    for (ServiceThread* thread : {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_})
+    for (ServiceThread* thread :
+         {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
       thread->stop();
   }
 
@@ -126,6 +133,7 @@ class Server::Parts final : private http::Handler {
 
   void handle(const http::Request& request, http::Reply reply) override {
     if (request.target == std::string(kRecordPath) + kWithNews) ask_twin_soon(has_heard_news_, "");
+    if (request.target == kSentPath && !changes_.empty()) return reply(sent_response(sent_or_asked_for()));
     if (!is_accepted_change(bay_.node(), request))
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
     changes_.emplace_back(request, std::move(reply));
@@ -141,6 +149,30 @@ class Server::Parts final : private http::Handler {
     ask_twin_soon(has_news_, kWithNews);
     poll();
     reply(std::move(response));
+  }
+
+  /// Of two receivers that are asked for one address at once, one at least sees the other's request.
+  std::vector<SentStream> sent_or_asked_for() const {
+    std::vector<SentStream> all = bay_.sent();
+    PatchBay trial = bay_.trial();
+    for (const auto& [request, reply] : changes_) {
+      answer(trial, view_.get()->resources, request, platform_.wall());
+      for (const SentStream& sent : trial.sent()) all.emplace_back(sent).order.reset();
+    }
+    return all;
+  }
+
+  /// While this receiver did not answer, another may have been given one of its addresses.
+  void look_out() {
+    if (!bay_.has_connections() || std::exchange(is_looking_out_, true)) return;
+    lookout_thread_.post([this, show = bay_.show(), self = bay_.node().id] {
+      thread_.post([this, show, elsewhere = lookout_.ask(*show, self)] {
+        is_looking_out_ = false;
+        if (show != bay_.show()) return;  // It may have taken an address that they have left since.
+        bay_.hear(elsewhere);
+        publish();
+      });
+    });
   }
 
   void count_refusal(std::string_view cause) override {
@@ -247,6 +279,7 @@ class Server::Parts final : private http::Handler {
   ServiceThread registry_thread_;
   ServiceThread twin_thread_;
   ServiceThread neighbour_thread_;
+  ServiceThread lookout_thread_;
   asio::steady_timer timer_{thread_.context()};
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_news_ = false;
@@ -256,11 +289,13 @@ class Server::Parts final : private http::Handler {
   PatchBay bay_;
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;
+  bool is_looking_out_ = false;
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.
   std::deque<std::pair<http::Request, http::Reply>> changes_;
 
-  Neighbours neighbours_{platform_};
+  Neighbours neighbours_{platform_, kPassOverTime};
+  Neighbours lookout_{platform_, 0s};
 
   std::string registry_;
   Registration registration_;

@@ -12,6 +12,7 @@ struct Node::Parts final : Mesh::Owner {
         setup(std::move(made_with)),
         mesh(setup.self, setup.host.random(), setup.keyring, setup.host.port(kControlThread), *this),
         clock(setup.self) {
+    clock.recall(setup.last_time);
     use(setup.show);
   }
 

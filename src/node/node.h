@@ -24,6 +24,8 @@ struct NodeSetup {
   Id self{};
   Keyring keyring;
   Host& host;
+  /// The show time of this node's last run, if the machine has run on since. See Clock::recall.
+  Timebase last_time = {};
 };
 
 /// The control thread that all roles have: links to peers, show time, status and reloads. A role derives

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <deque>
+#include <fstream>
 
+#include "io/descriptor.h"
+#include "io/patient_saver.h"
 #include "rtp/destination.h"
 #include "rtp/sdp.h"
-#include "rtp/sdp_file.h"
 #include "show/load.h"
 
 namespace framelock::rtp {
@@ -15,9 +17,19 @@ namespace {
 /// For each stream. A thread that has been held up for longer skips to the present.
 constexpr std::size_t kMaxWaitingFrames = 2;
 
+/// A reader never sees half a file. Each start writes it afresh, so it needs no sync.
+void write_sdp_file(const std::filesystem::path& file, const std::string& text, Id writer) {
+  std::filesystem::create_directories(file.parent_path());
+  // Twins on one machine write the same file.
+  const std::filesystem::path draft =
+      file.string() + "." + std::to_string(static_cast<std::uint32_t>(writer));
+  checked((std::ofstream(draft) << text << std::flush) ? 0 : -1, "cannot write " + file.string());
+  std::filesystem::rename(draft, file);
+}
+
 class Sender final : public ServiceLoop {
  public:
-  Sender(const Setup& setup, Service& service) : ServiceLoop(setup, service) { disk_.start(); }
+  Sender(const Setup& setup, Service& service) : ServiceLoop(setup, service) {}
 
   void post(const Playout& playout) {
     const Level flow(playout.output, playout.essence, playout.level);
@@ -41,7 +53,7 @@ class Sender final : public ServiceLoop {
   /// The streams of one output that are in one SDP file.
   struct Session {
     std::vector<Destination*> streams;
-    SdpFile file;
+    std::string sdp;  ///< As it was last given to the saver.
     std::string error;
   };
   using Sessions = std::map<std::pair<Id, std::filesystem::path>, Session>;
@@ -68,10 +80,11 @@ class Sender final : public ServiceLoop {
         sessions[{id, setting.sdp}].streams.push_back(&stream);
       }
     }
-    for (auto& [key, session] : sessions) {
-      if (Session* const old = lookup(sessions_, key)) session.file = std::move(old->file);
-      set_up(key.first, session);
+    for (auto& [key, old] : sessions_) {
+      Session* const session = lookup(sessions, key);
+      session == nullptr ? saver_.forget(key.second) : session->sdp.swap(old.sdp);
     }
+    for (auto& [key, session] : sessions) set_up(key.first, session);
     sessions_ = std::move(sessions);
     const std::map<Key, Destination> ended = std::exchange(streams_, std::move(kept));
 
@@ -105,7 +118,8 @@ class Sender final : public ServiceLoop {
     const framelock::Output& output = show().outputs.at(id);
     const std::filesystem::path& file = session.streams.front()->setting().sdp;
     const std::string sdp = describe(show(), output, *output.delivery_to(self()), file, origins);
-    session.file.write(clock().now(), disk_, file, sdp, self());
+    if (std::exchange(session.sdp, sdp) != sdp)
+      saver_.save(file, [file, sdp, writer = self()] { write_sdp_file(file, sdp, writer); });
   }
 
   MonoTime on_poll(MonoTime /*now*/) override {
@@ -141,12 +155,10 @@ class Sender final : public ServiceLoop {
 
   void on_status(MonoTime now, Status& status) override {
     for (auto& [key, session] : sessions_) {
-      const std::string file_error = session.file.error(now);
-      if (!session.error.empty() || !file_error.empty() ||
-          std::ranges::any_of(session.streams, &Destination::needs_sockets))
+      if (!session.error.empty() || std::ranges::any_of(session.streams, &Destination::needs_sockets))
         set_up(key.first, session);
       const std::string& name = session.streams.front()->setting().name;
-      const std::string& error = session.error.empty() ? file_error : session.error;
+      const std::string error = session.error.empty() ? saver_.trouble(key.second) : session.error;
       if (!error.empty()) status.alarm("rtp_out_setup", name, fmt::format("{}: {}", name, error));
     }
     for (const auto& [key, stream] : streams_) {
@@ -169,7 +181,7 @@ class Sender final : public ServiceLoop {
     }
   }
 
-  ServiceThread disk_;
+  PatientSaver saver_;
   std::map<Key, Destination> streams_;
   Sessions sessions_;
   std::array<Buffer, kMaxLayers> copies_;

@@ -67,7 +67,6 @@ void add_picture(HandOffLeg& leg, const std::string& medium, const std::string& 
       throw InputError(
           fmt::format("ffmpeg cannot decode JPEG that is over {} pixels wide or high", kMostJpegPixels));
   }
-  leg.has_picture = true;
   leg.is_interlaced = !field(medium, R"(; (interlace)\b)").empty();
   leg.is_narrow_rgb = parameter(medium, "sampling") == "RGB" && parameter(medium, "RANGE") != "FULL";
   leg.colorimetry = parameter(medium, "colorimetry");
@@ -77,7 +76,9 @@ void add_picture(HandOffLeg& leg, const std::string& medium, const std::string& 
 void add_medium(HandOffLeg& leg, const std::string& medium) {
   const std::string encoding = field(medium, R"(\na=rtpmap:\d+ (\S+))");
   const bool is_sound = medium.starts_with("m=audio");
-  if (encoding.starts_with("smpte291") || (!is_sound && leg.has_picture)) return;
+  if (encoding.starts_with("smpte291")) return;
+  // Two destinations of one layer may share the file.
+  if (!is_sound && !leg.layers.insert(field(medium, R"(\ni=([^\r\n]*))")).second) return;
   if (encoding.starts_with("jxsv") || encoding.starts_with("AM824"))
     throw InputError(fmt::format("ffmpeg cannot decode {}: give that stream another `sdp`", encoding));
   if (is_sound) {
@@ -186,8 +187,8 @@ HandOffCommand hand_off_command(const HandOffLeg& leg, const Address& listen, co
   // ffmpeg lines sound up with picture only once it has had RTCP of each.
   add({"-ss", "1"});
   std::string flags = leg.is_interlaced ? "+ildct+ilme" : "";
-  if (leg.has_picture) {
-    add({"-map", "0:v:0", "-fps_mode", "passthrough", "-enc_time_base:v", "1/90000", "-pix_fmt", "yuv420p"});
+  if (!leg.layers.empty()) {
+    add({"-map", "0:v", "-fps_mode", "passthrough", "-enc_time_base:v", "1/90000", "-pix_fmt", "yuv420p"});
     add({"-vf", picture_filter(leg)});
     add({"-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "50"});
     add({"-b:v", video_rate, "-maxrate", video_rate, "-bufsize", video_rate});
@@ -213,7 +214,8 @@ HandOffCommand hand_off_command(const HandOffLeg& leg, const Address& listen, co
   if (!flags.empty()) add({"-flags", flags});
   // While it waits for the far end, ffmpeg goes on reading, and throws away what is old.
   add({"-f", "fifo", "-fifo_format", fits_mpeg_ts ? "mpegts" : "matroska", "-drop_pkts_on_overflow", "1"});
-  add({"-queue_size", std::to_string(kQueuedPackets * (leg.tracks.size() + 1))});
+  add({"-queue_size",
+       std::to_string(kQueuedPackets * (leg.tracks.size() + std::max<std::size_t>(leg.layers.size(), 1)))});
 
   std::string open_url = url;
   std::vector<std::string> options;

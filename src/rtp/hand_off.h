@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,7 @@ struct HandOffLeg {
 
   std::string sdp;
   std::optional<Address> first_stream;
-  bool has_picture = false;
+  std::set<std::string> layers;  ///< The titles of its pictures.
   std::vector<Track> tracks;
   bool is_interlaced = false;
   bool is_narrow_rgb = false;

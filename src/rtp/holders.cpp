@@ -1,7 +1,6 @@
 #include "rtp/holders.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include <fstream>
 #include <utility>
@@ -25,13 +24,6 @@ Holders::Holders(std::filesystem::path file) : file_(std::move(file)) {
     holders_[Id{flow}].first = place;
     if (const auto from = Address::parse(text)) holders_[Id{flow}].second.insert(*from);
   }
-  thread_.every(250ms, [this] { save(); });
-  thread_.start();
-}
-
-Holders::~Holders() {
-  thread_.stop();
-  save();
 }
 
 std::set<Address> Holders::of(Id flow, const RtpInput& input) const {
@@ -44,22 +36,20 @@ std::set<Address> Holders::of(Id flow, const RtpInput& input) const {
 void Holders::note(Id flow, const RtpInput& input, const std::set<Address>& holder) {
   const std::pair noted(place_of(input), holder);
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(holders_[flow], noted) != noted) is_saved_ = file_.empty();
+  if (std::exchange(holders_[flow], noted) != noted && !file_.empty())
+    saver_.save("Which senders hold the inputs", [this] { save(); });
 }
 
-void Holders::save() try {
+void Holders::save() const {
   std::string text;
   {
     const std::scoped_lock lock(mutex_);
-    if (std::exchange(is_saved_, true)) return;
     for (const auto& [flow, noted] : holders_) {
       for (const Address& from : noted.second)
         text += fmt::format("{} {} {}\n", static_cast<std::uint32_t>(flow), noted.first, from.to_string());
     }
   }
   write_private_file(file_, text);
-} catch (const std::exception& error) {
-  spdlog::warn("cannot note which senders hold the inputs: {}", error.what());
 }
 
 }  // namespace framelock::rtp

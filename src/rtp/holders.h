@@ -6,7 +6,7 @@
 #include <mutex>
 #include <set>
 
-#include "io/service_thread.h"
+#include "io/patient_saver.h"
 #include "show/rtp.h"
 #include "wire/address.h"
 #include "wire/id.h"
@@ -18,21 +18,19 @@ class Holders {
  public:
   /// With no `file`, it keeps nothing.
   explicit Holders(std::filesystem::path file);
-  ~Holders();
 
   /// The addresses that the holder sent from. There are none if the input has been moved or connected since.
   std::set<Address> of(Id flow, const RtpInput& input) const;
   void note(Id flow, const RtpInput& input, const std::set<Address>& holder);
 
  private:
-  void save();
+  void save() const;
 
   const std::filesystem::path file_;
   mutable std::mutex mutex_;
   /// Each with a word for where its input was.
   std::map<Id, std::pair<std::string, std::set<Address>>> holders_;
-  bool is_saved_ = true;
-  ServiceThread thread_;
+  PatientSaver saver_;
 };
 
 }  // namespace framelock::rtp

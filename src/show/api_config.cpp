@@ -55,13 +55,21 @@ void read_panel_salvo(const Show& show, const Setting& table, PanelConfig& panel
     table["group"].fail("another salvo has that number");
 }
 
-PanelConfig read_panels(const Show& show, const Setting& table) {
-  PanelConfig panels{.listen = table["listen"].address(), .productions = read_scope(show, table)};
-  for (const Setting& item : table["accept"].list()) {
+std::vector<std::string> read_ips(const Setting& list) {
+  std::vector<std::string> ips;
+  for (const Setting& item : list.list()) {
     const auto address = Address::parse_ip(item.text());
     if (!address) item.fail("an IP address without a port is needed, such as \"192.0.2.7\"");
-    panels.accept.push_back(address->ip_string());
+    ips.push_back(address->ip_string());
   }
+  return ips;
+}
+
+PanelConfig read_panels(const Show& show, const Setting& table) {
+  PanelConfig panels{.listen = table["listen"].address(),
+                     .accept = read_ips(table["accept"]),
+                     .one_panel = read_ips(table["one_panel"]),
+                     .productions = read_scope(show, table)};
   if (panels.accept.empty())
     table["accept"].fail("SW-P-08 has no login, so list the addresses of the panels");
   for (const Setting& salvo : table["salvos"].list()) read_panel_salvo(show, salvo, panels);

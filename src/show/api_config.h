@@ -15,6 +15,7 @@ namespace framelock {
 struct PanelConfig {
   Address listen;
   std::vector<std::string> accept;            ///< IP addresses, as Address::ip_string() spells them.
+  std::vector<std::string> one_panel;         ///< Those at which all connections are one panel's.
   std::vector<Id> productions;                ///< That panels may cut.
   std::map<std::size_t, std::string> salvos;  ///< The full names of those that panels may fire, by group.
 };

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <fstream>
 
 #include "show/setting.h"
 
@@ -41,10 +42,8 @@ dev_t disk_of(const fs::path& path) {
   return stat(path.c_str(), &facts) == 0 ? facts.st_dev : 0;
 }
 
-void write_for(uid_t owner, const fs::path& file, std::string_view text) {
-  make_private_folder(file.parent_path(), owner);
-  std::error_code unknown;
-  const bool is_new = !fs::exists(file, unknown);
+/// Puts the text on the disk under another name, and then renames it.
+void replace(uid_t owner, const fs::path& file, std::string_view text) {
   std::string temporary = file.string() + ".XXXXXX";
   const int descriptor = mkstemp(temporary.data());
   if (descriptor < 0) fail_to_write(file, errno);
@@ -54,18 +53,34 @@ void write_for(uid_t owner, const fs::path& file, std::string_view text) {
                      fsync(descriptor) == 0 && rename(temporary.c_str(), file.c_str()) == 0;
   const int error = errno;
   close(descriptor);
-  if (saved) return is_new ? sync_folders_above(file) : sync_folder(file.parent_path());
+  if (saved) return;
   unlink(temporary.c_str());
   fail_to_write(file, error);
+}
+
+void write_for(uid_t owner, const fs::path& file, std::string_view text) {
+  make_private_folder(file.parent_path(), owner);
+  std::error_code unknown;
+  const bool is_new = !fs::exists(file, unknown);
+  std::ifstream before(fs::is_regular_file(file, unknown) ? file : "");
+  replace(owner, file, text);
+  try {
+    is_new ? sync_folders_above(file) : sync_folder(file.parent_path());
+  } catch (const InputError&) {
+    // Whoever found the new text there would take it for saved, and not write it again.
+    if (is_new) unlink(file.c_str());
+    if (before) replace(owner, file, std::string(std::istreambuf_iterator<char>(before), {}));
+    throw;
+  }
 }
 
 }  // namespace
 
 void sync_folder(const fs::path& folder) {
   const int descriptor = open(folder.empty() ? "." : folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return;
-  fsync(descriptor);
-  close(descriptor);
+  const int error = descriptor >= 0 && fsync(descriptor) == 0 ? 0 : errno;
+  if (descriptor >= 0) close(descriptor);
+  if (error != 0 && error != ENOENT && error != EACCES && error != EINVAL) fail_to_write(folder, error);
 }
 
 void sync_folders_above(const fs::path& file) {

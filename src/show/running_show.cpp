@@ -329,7 +329,7 @@ void RunningShow::note_started() {
 void RunningShow::note_stopped() const {
   forget(Note::kRunning);
   for (const fs::path& place : places_of(Note::kUnsaved)) remove_marks(place);
-  sync_folder(notes_folder(file_));
+  save_at_once([this] { sync_folder(notes_folder(file_)); });
 }
 
 void RunningShow::note_stopped(fs::path file, std::string_view node) {

@@ -12,6 +12,8 @@ struct SentStream {
   Id receiver{};
   std::string name;  ///< "world/out1/sound1", or "layer 2 of world/out1".
   std::filesystem::path sdp;
+  /// Of the NMOS connection that has put it there, if it is being sent now. The later one owns the address.
+  std::optional<ShowTime> order;
 };
 
 SentStream sent_stream(const RtpOutput& rtp, std::size_t layer, Id receiver);

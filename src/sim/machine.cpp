@@ -30,7 +30,7 @@ Machine::Machine(World& world, NodeConfig config, std::uint64_t seed)
 }
 
 NodeSetup Machine::setup(ShowPtr show) {
-  return {std::move(show), config_.id, *Bundle{}.derive(config_.key()), *this};
+  return {std::move(show), config_.id, *Bundle{}.derive(config_.key()), *this, recalls_time ? last_time_ : Timebase{}};
 }
 
 void Machine::run(std::unique_ptr<Node> node) {
@@ -40,6 +40,7 @@ void Machine::run(std::unique_ptr<Node> node) {
 }
 
 void Machine::kill() {
+  if (node_) last_time_ = node_->timebase();
   node_.reset();
   for (Thread& thread : threads_) {
     thread.waiting.clear();

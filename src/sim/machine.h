@@ -61,6 +61,8 @@ class Machine final : public Host {
   std::function<void(std::string_view line)> on_record;
   /// Hears of an exception that has ended the node. Without it, the exception ends the simulation.
   std::function<void(const std::exception& error)> on_exit;
+  /// Whether a start is only of a new process, which recalls the last one's show time. If not, it is a boot.
+  bool recalls_time = false;
   std::set<Id> cameras_off;
   std::set<Id> free_cameras;  ///< It makes no test signal for these, since they send RTP.
   /// What a worker spends on each packet that it sends or reads. While this is zero, it is never behind.
@@ -109,6 +111,7 @@ class Machine final : public Host {
   std::uint64_t drawn_ = 0;
   std::uint64_t runs_ = 0;
   HostClock clock_;
+  Timebase last_time_;
   std::vector<Address> addresses_;  ///< Indexed by Path.
   std::deque<Thread> threads_;
   bool paused_ = false;

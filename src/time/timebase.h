@@ -13,6 +13,8 @@ struct Timebase {
   ShowTime show_origin;
   double skew = 0;   ///< Show time runs at 1 + skew times the monotonic clock.
   Duration error{};  ///< Estimated, on the assumption that paths are symmetric.
+  /// It has been borne out over paths that were no slower than usual, so no queue can have misled it.
+  bool is_proven = false;
 
   ShowTime show(MonoTime time) const {
     const Duration since = time - mono_origin;

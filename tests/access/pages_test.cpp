@@ -1,8 +1,8 @@
 // A desk's edits of operators' pages, against the folders of routers that come and go.
 #include "desk/pages.h"
 
-#include <gtest/gtest-spi.h>
 #include <fstream>
+#include <random>
 
 #include "access/page_sync.h"
 #include "link/rig.h"
@@ -56,10 +56,12 @@ class PagesOfAnOperator : public testing::Test {
              std::optional<std::uint64_t> made_from = {}) {
     ++unanswered_;
     desks_.at(desk).edit(rig_.machine(desk).now(), name, {edits, made_from},
-                         [this](auto failure, const PageBook& book) {
+                         [this](auto failure, const DeskPages::Reading& reading) {
                            --unanswered_;
-                           outcome_ = {failure, book.pages()};
-                           digest_ = book.digest();
+                           failures_.push_back(failure);
+                           outcome_ = {failure, reading.book.pages()};
+                           digest_ = reading.book.digest();
+                           may_be_old_ = reading.may_be_old;
                          });
   }
   /// Gives the outcome of the last.
@@ -88,6 +90,8 @@ class PagesOfAnOperator : public testing::Test {
   std::set<std::string> up_ = kLondon;
   std::string held_up_;       ///< A desk.
   std::uint64_t digest_ = 0;  ///< Of the last outcome.
+  bool may_be_old_ = false;
+  std::vector<DeskPages::Failure> failures_;  ///< Of every outcome.
 
  private:
   static constexpr Duration kStep = 10ms;
@@ -156,21 +160,60 @@ TEST_F(PagesOfAnOperator, KeepTheEditsOfTwoDesksInOneMoment) {
   EXPECT_EQ(edit(), std::pair(kNone, kBoth));
 }
 
-TEST_F(PagesOfAnOperator, KnownBugRefuseTheSecondOfTwoEditsOfOnePageInOneMoment) {
+TEST_F(PagesOfAnOperator, RefuseOneOfTwoEditsOfOneVersionInOneMoment) {
+  const Pages other{{"Goals", {Id{3}}}};
+  edit();
+  begin("london/desk", kGoals, "anna", digest_);
+  begin("madrid/desk", other, "anna", digest_);
+  finish();
+  EXPECT_THAT(failures_, testing::UnorderedElementsAre(kNone, kNone, kChanged));
+  EXPECT_THAT(edit().second, testing::AnyOf(kGoals, other));
+}
+
+TEST_F(PagesOfAnOperator, TakeTwoEditsWithNoVersionInTurn) {
   const Pages other{{"Goals", {Id{3}}}};
   begin("london/desk", kGoals);
   begin("madrid/desk", other);
-  const DeskPages::Failure of_the_second = finish().first;
-  ASSERT_THAT(edit().second, testing::AnyOf(kGoals, other));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_the_second, kNone), "of_the_second");
+  const Outcome last = finish();
+  EXPECT_THAT(failures_, testing::Each(kNone));
+  EXPECT_THAT(last.second, testing::AnyOf(kGoals, other));
+  EXPECT_EQ(edit(), last);
 }
 
-TEST_F(PagesOfAnOperator, KnownBugAreNotToldAsTheyWereByAHubThatMissedAnEdit) {
+TEST_F(PagesOfAnOperator, AreMarkedAsPerhapsOldByAHubThatMayHaveMissedAnEdit) {
   ASSERT_EQ(edit({kGoals}), std::pair(kNone, kGoals));
   up_ = kMadrid;
   run(3s);
-  const Outcome read = edit();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, std::pair(kNone, Pages{})), "read");
+  EXPECT_EQ(edit(), std::pair(kNone, Pages{}));
+  EXPECT_TRUE(may_be_old_);
+  up_.insert({"london/r1", "london/r2"});
+  EXPECT_EQ(edit(), std::pair(kNone, kGoals));
+  EXPECT_FALSE(may_be_old_);
+}
+
+TEST_F(PagesOfAnOperator, KeepBothSavesOfAPageFromTheTwoSidesOfABreak) {
+  up_ = all_routers();
+  edit({{{"Goals", {Id{7}}}}});
+  up_ = kLondon;
+  edit({kGoals});
+  up_ = kMadrid;
+  edit({{{"Goals", {Id{3}}}}});
+  up_ = all_routers();
+  const std::vector londons = kGoals.at("Goals");
+  EXPECT_EQ(edit().second, (Pages{{"Goals", {Id{3}}}, {"Goals (2)", londons}}));
+  EXPECT_EQ(edit({{{"Goals", {}}}}).second, (Pages{{"Goals (2)", londons}}));
+  EXPECT_EQ(edit({{{"Goals (2)", {}}}}).second, Pages{});
+}
+
+TEST_F(PagesOfAnOperator, AreSavedThoughARouterDiesBetweenTheReadingAndTheWriting) {
+  for (const std::string& dying : kLondon) {
+    up_ = kLondon;
+    const Pages pages{{"Goals", {id_of(dying)}}};
+    begin("london/desk", pages);
+    run(300ms);
+    up_.erase(dying);
+    EXPECT_EQ(finish(), std::pair(kNone, pages));
+  }
 }
 
 TEST_F(PagesOfAnOperator, AreNotReplacedByAnEditThatWasMadeBeforeANewerOne) {
@@ -231,6 +274,24 @@ TEST_F(PagesOfAnOperator, OpenAsD6471daWroteThemAndARouterThatWasBehindBringsNon
   EXPECT_EQ(edit({kGoals}, "boss"), std::pair(kNone, pages));
 }
 
+TEST_F(PagesOfAnOperator, OpenAsD0140889WroteThemAndARouterThatWasBehindBringsNoneBack) {
+  const std::string file = PageFolder::file_of("boss");
+  const auto put_back = [&](const std::string& router, const char* copy) {
+    write_private_file(
+        folder(router) / file,
+        read_text_file(fs::path(SOURCE_DIR "/tests/access/fixtures/pages-d0140889") / copy / file));
+    restart(router);
+  };
+  for (const std::string& router : kLondon) put_back(router, router == "london/r2" ? "current" : "behind");
+  Pages pages{{"Goals", {id_of("v1/cam2"), id_of("v1/cam1")}}, {"Bänke & <more>", {id_of("v1/cam3")}}};
+  EXPECT_EQ(edit({{}}, "boss"), std::pair(kNone, pages));
+  pages["Goals"] = kGoals.at("Goals");
+  EXPECT_EQ(edit({kGoals}, "boss"), std::pair(kNone, pages));
+  put_back("london/r1", "behind");
+  put_back("london/r2", "current");
+  EXPECT_EQ(edit({{}}, "boss"), std::pair(kNone, pages));
+}
+
 TEST_F(PagesOfAnOperator, AreNotBroughtBackByARouterThatMissedTheirDeletion) {
   edit({kBoth});
   up_ = {"london/r1", "london/r2"};
@@ -260,31 +321,69 @@ TEST_F(PagesOfAnOperator, AreLimitedInNumber) {
   EXPECT_EQ(edit(), std::pair(kNone, most));
 }
 
-TEST(PageBook, RemembersOnlyTheLatestDeletions) {
+TEST(PageBook, RemembersOnlyTheLatestReplacements) {
   PageBook book;
   book.edit(kGoals, 0);
-  for (std::size_t number = 0; number < 2 * kMaxDeletedPages; ++number) {
+  for (std::size_t number = 0; number < 2 * kMaxReplacedSaves; ++number) {
     book.edit({{std::to_string(number), {Id{1}}}}, 0);
     const PageBook before = book;
     book.edit({{std::to_string(number), {}}}, 0);
     book.merge(before);
   }
   EXPECT_EQ(book.pages(), kGoals);
-  EXPECT_EQ(book.entries.size(), kMaxDeletedPages + 1);
+  EXPECT_EQ(book.replaced.size(), kMaxReplacedSaves);
 }
 
-/// A known fault, which journal/bug-a-spares-rehearsal-enters-the-log.md explains.
-TEST_F(PagesOfAnOperator, KnownBugAreNotReplacedByThoseOfASparesRehearsal) {
+TEST(PageBook, ASecondSaveOfALongNameCanBeNamedInAnEdit) {
+  std::string name = "x";
+  while (name.size() + 2 <= kMaxPageNameBytes) name += "é";
+  PageBook one;
+  PageBook other;
+  one.edit({{name, {Id{1}}}}, 1);
+  other.edit({{name, {Id{2}}}}, 2);
+  one.merge(other);
+  EXPECT_EQ(one.pages(), (Pages{{name, {Id{2}}}, {name.substr(0, 155) + " (2)", {Id{1}}}}));
+}
+
+/// Each save has a camera of its own, and so can be told from all others.
+TEST(PageBook, InAnyOrderOfEditsAndCopiesASaveGoesOnlyByAnEditThatSawIt) {
+  for (unsigned seed = 1; seed <= 300; ++seed) {
+    std::minstd_rand dice(seed);
+    std::array<PageBook, 3> books;
+    std::set<Id> made;
+    std::set<Id> seen_and_replaced;
+    for (std::uint32_t step = 1; step <= 40; ++step) {
+      PageBook& book = books.at(dice() % 3);
+      if (dice() % 3 == 0) {
+        book.merge(PageBook(books.at(dice() % 3)));
+        continue;
+      }
+      const std::string name = std::array{"A", "B", "A (2)"}.at(dice() % 3);
+      Pages expected = book.pages();
+      if (const auto old = expected.extract(name)) seen_and_replaced.insert(old.mapped().front());
+      const bool deletes = dice() % 4 == 0;
+      if (!deletes) expected[name] = {*made.insert(Id{step}).first};
+      book.edit({{name, deletes ? std::vector<Id>() : expected[name]}}, dice() % 50);
+      ASSERT_EQ(book.pages(), expected) << seed;
+    }
+    for (int turn = 0; turn < 5; ++turn) books.at((turn + 1) % 3).merge(books.at(turn % 3));
+    ASSERT_THAT(books, testing::Each(books[0])) << seed;
+    std::set<Id> accounted_for = seen_and_replaced;
+    for (const auto& [name, cameras] : books[0].pages()) accounted_for.insert(cameras.front());
+    ASSERT_EQ(accounted_for, made) << seed;
+  }
+}
+
+TEST_F(PagesOfAnOperator, AreNotLostToThoseOfASparesRehearsal) {
   edit({kGoals}, "carla");
   const std::string file = PageFolder::file_of("carla");
-  PageBook rehearsed = PageFolder(folder("london/r3")).read(file);
-  auto& [version, cameras] = rehearsed.entries.at("Goals");
-  ++version;
-  cameras = kBenches.begin()->second;
+  PageBook rehearsed;
+  rehearsed.edit({{"Goals", {Id{3}}}}, PageFolder(folder("london/r3")).read(file).saves.at(0).version + 1);
   PageFolder(folder("london/r3")).write(file, rehearsed);
   restart("london/r3");
   run(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(PageFolder(folder("london/r1")).read(file).pages(), kGoals), "kGoals");
+  EXPECT_THAT(PageFolder(folder("london/r1")).read(file).pages(),
+              testing::Contains(testing::Pair(testing::_, kGoals.at("Goals"))));
 }
 
 TEST_F(PagesOfAnOperator, OutlastABackupThatDidNotKeepFileModes) {

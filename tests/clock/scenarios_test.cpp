@@ -444,6 +444,63 @@ TEST(Clock, TwoHubsThatStartedApartAtOneMomentAgreeOnOneTime) {
   EXPECT_THAT(rig.watch(5s, "", "madrid/r1"), StaysWithin(2ms));
 }
 
+/// v1's host is out by that much, and its process starts again when its paths have become slower.
+struct Restart : ClockRig {
+  Restart(Duration host_error, Duration extra, bool is_one_way) {
+    machine("v1").recalls_time = true;
+    set_clocks("v1", host_error);
+    settle(3s);
+    world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = is_one_way, .extra = extra});
+    start("v1");
+  }
+};
+
+TEST(Clock, AProcessWithAWrongHostRestartsTrueBehindAQueueThatStays) {
+  Restart rig(60s, 100ms, true);
+  for (int run = 0; run < 2; ++run) {
+    rig.lock();
+    EXPECT_THAT(rig.watch(5s, "v1"), StaysWithin(2ms)) << run;
+    rig.start("v1");
+  }
+}
+
+TEST(Clock, AProcessWhoseHostIsOutByJustWhatItsRouteHasGrownRestartsTrue) {
+  Restart rig(20ms, 20ms, false);
+  rig.lock();
+  EXPECT_THAT(rig.watch(5s, "v1"), StaysWithin(2ms));
+}
+
+TEST(Clock, AProcessWithAWrongHostOnAMuchLongerRouteRestartsWithinThreeSeconds) {
+  Restart rig(60s, 100ms, false);
+  EXPECT_LT(rig.lock(), 3s);
+  EXPECT_THAT(rig.watch(5s, "v1"), StaysWithin(2ms));
+}
+
+TEST(Clock, AProcessRecallsNoTimeThatAQueueMayHaveGivenIt) {
+  ClockRig rig;
+  rig.machine("v1").recalls_time = true;
+  rig.set_clocks("v1", 60s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+  rig.settle(15s);
+  ASSERT_GT(rig.watch(1s, "v1").worst(), 40);
+  rig.set_clocks("v1", -60s);
+  rig.start("v1");
+  rig.lock();
+  EXPECT_THAT(rig.watch(1s, "v1"), StaysWithin(2ms));
+}
+
+TEST(Clock, AProcessRecallsNoTimeThatTheShowHasLeft) {
+  ClockRig rig(small_show());
+  rig.machine("v1").recalls_time = true;
+  rig.set_clocks("london", 60s);
+  rig.settle(5s);
+  for (sim::Machine* each : rig.machines()) each->kill();
+  rig.set_clocks("london", -60s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+  rig.settle(15s);
+  EXPECT_THAT(rig.watch(1s), StaysWithin(2ms));
+}
+
 // These two are expected to fail. See journal/bug-first-clock-to-boot-sets-the-time.md and
 // journal/bug-start-behind-a-queue.md.
 TEST(KnownBug, AShowThatBeganOnAWrongTimeFollowsItsHostsOnceTheyAreRight) {

@@ -111,6 +111,26 @@ TEST_F(LiveHandOff, AnOutputWithNoSoundGoesOnFromTheFirstTwinAlone) {
   EXPECT_EQ(hand_off(0, 0), "0,video\n");
 }
 
+TEST_F(LiveHandOff, EachLayerGoesAsATrackOfItsOwn) {
+  std::string sdp = "v=0\n";
+  std::string source = "exec ffmpeg -nostdin -v error -re -f lavfi -i testsrc2=s=320x176:r=50";
+  for (const int layer : {1, 2}) {
+    const Address to = patch_.port();
+    sdp += fmt::format("m=video {} RTP/AVP 26\ni=layer {}\nc=IN IP4 {}\na=rtpmap:26 JPEG/90000\n", to.port,
+                       layer, to.ip_string());
+    source += fmt::format(" -map 0:v -s {}x176 -pix_fmt yuvj420p -c:v mjpeg -huffman default -f rtp rtp://{}",
+                          160 * layer, to.to_string());
+  }
+  const Child receiver({"sh", "-c", source + " >/dev/null"});
+  Child unit(srt_unit_command(patch_.port(), patch_.folder.write("out.sdp", sdp), stream_));
+  const auto probe = [&](const std::string& entries) {
+    return output_of(fmt::format(
+        "ffprobe -v quiet -show_entries {} -of csv=p=0 {} | grep -o '^[0-9]*' | sort -u", entries, stream_));
+  };
+  EXPECT_TRUE(eventually([&] { return probe("packet=stream_index") == "0\n1\n" || unit.status(); }, 20s));
+  EXPECT_EQ(probe("stream=width"), "160\n320\n");
+}
+
 TEST_F(LiveHandOff, EightChannelsArriveOnceFromTheSecondTwinAlone) {
   ASSERT_EQ(hand_off(8, 1), "0,video\n1,audio\n");
   EXPECT_THAT(levels(8), testing::Each(testing::DoubleNear(0.25, 0.07)));

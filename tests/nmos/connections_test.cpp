@@ -1,4 +1,5 @@
 // IS-05, and the rules that a connection must keep.
+#include "nmos/neighbours.h"
 #include "nmos/plant.h"
 #include "show/shows.h"
 
@@ -351,6 +352,74 @@ TEST_F(NmosSender, CannotTakeAnAddressThatAnotherReceiverHasOrIsToHave) {
     EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to(group))),
                 IsRefused(400, "h/red already sends"));
   EXPECT_EQ(node_.connect("world/out1", one_leg(sending_to("239.1.1.4"))).status, 200);
+}
+
+TEST_F(NmosSender, OfTwoReceiversAtOneAddressTheEarlierGivesWayAndItsTwinFollows) {
+  PlantNode red("h/red");
+  PlantNode blue("h/blue");
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+  blue.bay.follow(red.bay.record());
+  node_.now += 1s;
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  node_.bay.hear(read_sent(red.ask({"GET", kSentPath}).body, id_of("h/red")));
+  red.bay.hear(read_sent(node_.ask({"GET", kSentPath}).body, id_of("h/receiver")));
+  red.bay.follow(blue.bay.record());
+  blue.bay.follow(red.disk);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
+  EXPECT_EQ(sent_to(red, "safe/out1"), "off");
+  EXPECT_EQ(sent_to(blue, "safe/out1"), "239.1.1.2:5004");
+  EXPECT_THAT(alarms_of(blue), ElementsAre(HasSubstr("h/receiver already sends world/out1")));
+}
+
+std::vector<SentStream> sent_by(PlantNode& node) {
+  return read_sent(node.ask({"GET", kSentPath}).body, node.bay.node().id);
+}
+
+TEST_F(NmosSender, GivesNoWayToATwinWithOldNews) {
+  PlantNode red("h/red");
+  PlantNode blue("h/blue");
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  red.now = blue.now += 1s;
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+  blue.bay.follow(red.bay.record());
+  blue.connect("safe/out1", with_legs({sending_to("239.1.1.3"), sending_to("239.1.1.2")}));
+  const auto hear = [&](const NeighboursAnswers& answers) {
+    node_.bay.hear(pooled(*node_.bay.show(), answers));
+  };
+  hear({{id_of("h/red"), sent_by(red)}, {id_of("h/blue"), sent_by(blue)}});
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
+  hear({{id_of("h/red"), sent_by(red)}});
+  EXPECT_EQ(sent_to(node_, "world/out1"), "off");
+}
+
+TEST_F(NmosSender, ABookingWhoseAddressWasGivenAwayMeanwhileLeavesTheStreamWhereItWas) {
+  for (const bool hears_in_time : {true, false}) {
+    PlantNode away("h/receiver");
+    PlantNode red("h/red");
+    away.connect("world/out1", one_leg(sending_to("239.1.1.9")));
+    away.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0"));
+    red.now += 1s;
+    red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+    if (hears_in_time) away.bay.hear(sent_by(red));
+    away.bay.poll(away.now += 9s);
+    EXPECT_EQ(sent_to(away, "world/out1"), hears_in_time ? "239.1.1.9:5004" : "239.1.1.1:5004");
+    red.bay.hear(sent_by(away));
+    away.bay.hear(sent_by(red));
+    EXPECT_EQ(sent_to(away, "world/out1"), "239.1.1.9:5004");
+    EXPECT_EQ(sent_to(red, "safe/out1"), "239.1.1.1:5004");
+    EXPECT_THAT(alarms_of(away), ElementsAre(HasSubstr("was not made")));
+  }
+}
+
+TEST_F(NmosSender, OneThatABookingMovedBeforeItsAddressWasGivenAwayGoesBackToNoOldOne) {
+  PlantNode red("h/red");
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.9")));
+  node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0"));
+  node_.bay.poll(node_.now += 9s);
+  red.now += 1h;
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+  node_.bay.hear(sent_by(red));
+  EXPECT_EQ(sent_to(node_, "world/out1"), "off");
 }
 
 TEST(NmosTwins, AConnectionStaysWhenItsSourceIsWrittenInForANewTwin) {

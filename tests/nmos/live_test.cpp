@@ -3,6 +3,8 @@
 #include <cstring>
 #include <set>
 
+#include <future>
+
 #include "interop/patch.h"
 #include "io/http_client.h"
 #include "io/http_server.h"
@@ -182,12 +184,12 @@ TEST_F(LiveNmos, AStreamMovesAtBothEndsAndStaysThereAfterAReloadAndACrash) {
   for (int round = 0; round < 4; ++round) EXPECT_THAT(film(moved), testing::IsEmpty());
 }
 
-TEST(LiveNmosNeighbours, AReceiverIsRefusedTheAddressThatAnotherWasGiven) {
-  interop::Patch patch;
-  const std::array apis{patch.port(), patch.port()};
-  Address last = patch.port();
-  const auto next = [&] { return (last = last.plus(100)).to_string(); };
-  std::string text = fmt::format(R"(name = "s"
+class LiveNmosNeighbours : public testing::Test {
+ protected:
+  void SetUp() override {
+    Address last = patch_.port();
+    const auto next = [&] { return (last = last.plus(100)).to_string(); };
+    std::string text = fmt::format(R"(name = "s"
       network.paths = 1
       [[venue]]
       name = "v1"
@@ -197,42 +199,92 @@ TEST(LiveNmosNeighbours, AReceiverIsRefusedTheAddressThatAnotherWasGiven) {
       [[hub]]
       name = "h"
       router = [{{ address = "{}" }}, {{ address = "{}" }}, {{ address = "{}" }}]
-      receiver = [{{ name = "a", address = "{}", nmos.listen = "{}" }},
-                  {{ name = "b", address = "{}", nmos.listen = "{}" }}]
+      receiver = [{{ name = "a", address = "{}", nmos.listen = "{}" }}]
+      [[hub]]
+      name = "far"
+      receiver = [{{ name = "b", address = "{}", nmos.listen = "{}" }}]
       [[production]]
       name = "world")",
-                                 next(), next(), next(), next(), next(), next(), apis[0].to_string(), next(),
-                                 apis[1].to_string());
-  for (const char* name : {"a", "b"}) {
-    text += fmt::format(R"(
+                                   next(), next(), next(), next(), next(), next(), apis_[0].to_string(),
+                                   next(), apis_[1].to_string());
+    for (const auto& [name, hub] : {std::pair("a", "h"), {"b", "far"}}) {
+      text += fmt::format(R"(
       [[production.output]]
       name = "{0}"
-      deliver = ["h/{0}"]
+      deliver = ["{2}/{0}"]
       format = "raw 64x36 4:2:2 8-bit"
       rtp.to = "{1}")",
-                        name, next());
-  }
-  const std::filesystem::path file = patch.folder.write("show.toml", text);
-  const Outcome secrets = run_framelock({"secrets", file});
-  ASSERT_EQ(secrets.status, 0) << secrets.output;
-  const Child first({FRAMELOCK_PROGRAM, "receiver", file, "h/a"}, patch.folder / "log");
-  const Child second({FRAMELOCK_PROGRAM, "receiver", file, "h/b"}, patch.folder / "log");
-
-  const auto move = [](const Address& api, const Address& to) {
-    try {
-      return connect_first(api, "senders", with_legs({sending_to(to.ip_string(), to.port)}));
-    } catch (const std::exception& not_listening_yet) {
-      return http::Response{503, {}, not_listening_yet.what()};
+                          name, next(), hub);
     }
-  };
+    file_ = patch_.folder.write("show.toml", text);
+    const Outcome secrets = run_framelock({"secrets", file_});
+    ASSERT_EQ(secrets.status, 0) << secrets.output;
+  }
+
+  void start(int receiver) {
+    receivers_.at(receiver).emplace(
+        std::vector<std::string>{FRAMELOCK_PROGRAM, "receiver", file_, receiver == 0 ? "h/a" : "far/b"},
+        patch_.folder / "log");
+  }
+  http::Response move(int receiver, const Address& to) const try {
+    return connect_first(apis_.at(receiver), "senders", with_legs({sending_to(to.ip_string(), to.port)}));
+  } catch (const std::exception& not_listening_yet) {
+    return {503, {}, not_listening_yet.what()};
+  }
+  /// Empty if it does not answer.
+  std::optional<bool> sends_to(int receiver, const Address& to) const try {
+    const http::Remote remote{apis_.at(receiver).ip_string(), apis_.at(receiver).port};
+    return std::ranges::count(read_sent(http::fetch(remote, {"GET", kSentPath}, 2s).body, {}), to,
+                              &SentStream::to) > 0;
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+
+  interop::Patch patch_;
+  std::array<Address, 2> apis_{patch_.port(), patch_.port()};
+  std::filesystem::path file_;
+  std::array<std::optional<Child>, 2> receivers_;
+};
+
+TEST_F(LiveNmosNeighbours, AReceiverIsRefusedTheAddressThatAnotherWasGiven) {
+  start(0);
+  start(1);
   // A neighbour that stalls for half a second counts as sending nothing, so each try has a new address.
   EXPECT_TRUE(eventually([&] {
-    const Address device = patch.port();
-    if (move(apis[0], device).status != 200) return false;
-    const http::Response refused = move(apis[1], device);
+    const Address device = patch_.port();
+    if (move(0, device).status != 200) return false;
+    const http::Response refused = move(1, device);
     return refused.status == 400 && refused.body.find("h/a already sends") != std::string::npos;
-  })) << read_text_file(patch.folder / "log");
-  EXPECT_EQ(move(apis[1], patch.port()).status, 200);
+  })) << read_text_file(patch_.folder / "log");
+  EXPECT_EQ(move(1, patch_.port()).status, 200);
+}
+
+TEST_F(LiveNmosNeighbours, TwoThatAreAskedAtOnceDoNotBothAgree) {
+  start(0);
+  start(1);
+  for (const int receiver : {0, 1})
+    ASSERT_TRUE(eventually([&] { return move(receiver, patch_.port()).status == 200; }));
+  for (int round = 0; round < 30; ++round) {
+    const Address device = patch_.port();
+    const auto began = std::chrono::steady_clock::now();
+    auto first = std::async(std::launch::async, [&] { return move(0, device).status; });
+    const std::array statuses{move(1, device).status, first.get()};
+    // One that stalls for half a second counts as dead, and is passed over in the rounds after.
+    if (std::chrono::steady_clock::now() - began >= 500ms) return;
+    ASSERT_THAT(statuses, testing::Contains(400)) << round;
+  }
+}
+
+TEST_F(LiveNmosNeighbours, OneThatReturnsLeavesItsAddressToTheOneThatWasPutInItsPlace) {
+  const Address device = patch_.port();
+  start(0);
+  ASSERT_TRUE(eventually([&] { return move(0, device).status == 200; }));
+  receivers_[0].reset();
+  start(1);
+  ASSERT_TRUE(eventually([&] { return move(1, device).status == 200; }));
+  start(0);
+  EXPECT_TRUE(eventually([&] { return sends_to(0, device) == false; }));
+  EXPECT_TRUE(eventually([&] { return sends_to(1, device) == true; }));
 }
 
 }  // namespace

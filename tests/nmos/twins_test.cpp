@@ -1,6 +1,4 @@
 // Twin receivers that are down in turn, and that reload at different times.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "nmos/plant.h"
@@ -174,7 +172,7 @@ TEST_F(TwinsInTurn, NorDoesOneThatOnlyTheOtherHeardOfAndMade) {
   EXPECT_EQ(ports(0), all_at(kDecoder));
 }
 
-TEST_F(TwinsInTurn, KnownBugNorIfTheOtherRestartsOnceItHasMadeIt) {
+TEST_F(TwinsInTurn, NorIfTheOtherRestartsOnceItHasMadeIt) {
   deaf = kRed;
   ASSERT_TRUE(connect(kBlue, 0, kDecoder) && connect(kRed, 0, 7000, 5));
   kill(kBlue);
@@ -187,7 +185,7 @@ TEST_F(TwinsInTurn, KnownBugNorIfTheOtherRestartsOnceItHasMadeIt) {
   start(kRed);
   start(kBlue);
   pass(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ports(0), all_at(kDecoder)), "kDecoder");
+  EXPECT_EQ(ports(0), all_at(kDecoder));
 }
 
 TEST_F(TwinsInTurn, NorDoesOneThatIsRefusedAtItsTime) {

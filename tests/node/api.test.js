@@ -158,14 +158,14 @@ describe("the desk's API", () => {
 
   test("an operator's pages are saved and read", async () => {
     const pages = { "Goals é": ["v1/cam2", "v1/cam1"] };
-    assert.deepEqual((await show.call("/v1/page-edits", { pages })).body, { pages });
-    assert.deepEqual((await show.call("/v1/pages")).body, { pages });
+    assert.deepEqual((await show.call("/v1/page-edits", { pages })).body.pages, pages);
+    const { body } = await show.call("/v1/pages");
+    assert.deepEqual([body.pages, body.may_be_old], [pages, false]);
 
-    const { body } = await show.call("/v1/pages?versioned=1");
     const byId = { pages: body.ids, version: body.version };
     const saved = (await show.call("/v1/page-edits", byId)).body;
     assert.deepEqual(saved.pages, pages);
-    assert.deepEqual((await show.call("/v1/pages?versioned=1")).body, saved);
+    assert.deepEqual((await show.call("/v1/pages")).body, saved);
     assert.equal((await show.call("/v1/page-edits", byId)).status, 409);
     assert.equal((await show.call("/v1/page-edits", { pages, version: "x" })).status, 400);
   });

@@ -187,6 +187,28 @@ describe("the director's page", () => {
     await show.call("/v1/page-edits", { pages: { New: [], Shared: [] } }, tokens.anna);
   });
 
+  test("a page that another tab renames or deletes keeps its tiles, and is not saved back unasked", async () => {
+    const [first, second] = [camera(0, 1), camera(0, 2)];
+    const edit = (/** @type {object} */ pages) => show.call("/v1/page-edits", { pages }, tokens.anna);
+    const saved = async () => (await show.call("/v1/pages", undefined, tokens.anna)).body.pages;
+    await edit({ Old: [first] });
+    const tab = await openTab();
+    const { page } = tab;
+    await page.click("text=★ Old");
+    await page.click("#edit-page");
+    await page.getByRole("checkbox", { name: second }).check();
+    await edit({ Old: [], Renamed: [first] });
+    await page.click("#save-page");
+    await tab.says("#page-refusal", "renamed or deleted");
+    assert.deepEqual(await saved(), { Renamed: [first] });
+    await tab.says("#pages [aria-pressed=true]", "Renamed");
+    await showsTiles(page, [first]);
+    await page.click("#save-page");
+    await showsTiles(page, [first, second]);
+    assert.deepEqual(await saved(), { Old: [first, second], Renamed: [first] });
+    await edit({ Old: [], Renamed: [] });
+  });
+
   test("pages that an earlier release left in the browser or a bookmark are taken over, once", async () => {
     const anna = await openTab();
     const old = (/** @type {string} */ name) => JSON.stringify([[name, 5, camera(2, 2), "no/such"]]);

@@ -107,6 +107,20 @@ describe("the console says only what is true", () => {
     assert.equal(lines.filter((line) => /(out2|clean) → v1\/cam2/.test(line)).length, 1);
   });
 
+  test("the list has the log's names after two cameras have swapped theirs", async () => {
+    await cut({ changes: { "world/clean": ["far/cam2"] } });
+    await cut({ changes: { "world/clean": ["far/cam3"] } });
+    const before = fs.readFileSync(show.file, "utf8");
+    const swapped = '[{ name = "cam1" }, { name = "cam3", id = "cam2" }, { name = "cam2", id = "cam3" }]';
+    reloadShow((text) => text.replace("cameras = 3", `camera = ${swapped}`));
+    await eventually(async () => (await show.output("world/clean")).program[0] === "far/cam2");
+    const lines = await linesAfterReload("world/out2 → far/cam1");
+    reloadShow(() => before);
+    await eventually(async () => (await show.output("world/clean")).program[0] === "far/cam3");
+    await cut({ changes: { "world/clean": ["v1/cam2"] } });
+    assert.deepEqual(lines.slice(0, 2), ["world/clean → far/cam3", "world/clean → far/cam2"]);
+  });
+
   test("a cut that was logged at another rate keeps its date", async () => {
     await cut({ changes: { "world/split": ["v1/cam2", "v1/cam2"] } });
     await cut({ changes: { "world/split": ["v1/cam1", "v1/cam2"] } });

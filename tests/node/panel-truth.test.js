@@ -26,7 +26,7 @@ function writeShow({ hasSpare = true, names = ["a", "b"], hasSecondDesk = false 
   const cameras = `camera = [{ name = "${names[0]}", id = "a" }, { name = "${names[1]}", id = "b" },
                              { name = "c" }, { name = "d" },
                              { name = "dead", rtp = "${show.ip}:5004", format = "jpeg 320x180" }]`;
-  const desk = `swp08 = { listen = "${show.ip}:2008", accept = ["${show.ip}", "${SECOND_IP}"] }
+  const desk = `swp08 = { listen = "${show.ip}:2008", accept = ["${show.ip}", "${SECOND_IP}"], one_panel = ["${SECOND_IP}"] }
                 tally = { to = "${show.ip}:8900" }`;
   const secondDesk = `[[hub]]
     name = "paris"
@@ -158,6 +158,44 @@ describe("panels and lamps are told the truth", () => {
     await panel.expect(held(0x0d, 6));
     panel.send(crosspoint(0x0e, WORLD, 6));
     await eventually(async () => !(await show.output("world/out")).locked_by);
+  });
+
+  test("a protect keeps off the other connections of its address, unless those are one panel's", async () => {
+    for (const address of [show.ip, SECOND_IP]) {
+      const [owner, other] = [new Panel(show.ip, address), new Panel(show.ip, address)];
+      await connect(owner, SPARE, 2);
+      owner.send(crosspoint(0x0c, SPARE, 5));
+      await other.expect(framed(0x0d, 0, 3, 0, SPARE, 5));
+      other.send(crosspoint(0x02, SPARE, 3));
+      await other.expect(address === SECOND_IP ? crosspoint(0x04, SPARE, 3) : crosspoint(0x03, SPARE, 2));
+      if (address === show.ip) {
+        other.send(framed(0x78, 0, 0, SPARE, 3, 7) + framed(0x79, 0, 7));
+        await other.expect(framed(0x7b, 2, 7));
+        assert.deepEqual((await show.output("world/spare")).program, ["v1/c"]);
+      }
+      await connect(owner, SPARE, 1);
+      // The same device, on a new connection.
+      other.send(crosspoint(0x0c, SPARE, 5));
+      await connect(other, SPARE, 2);
+      other.send(crosspoint(0x0e, SPARE, 5));
+      await eventually(async () => !(await show.output("world/spare")).locked_by);
+    }
+  });
+
+  test("a go that one production misses is told as made in part, and not as refused", async () => {
+    const panel = new Panel(show.ip);
+    await connect(panel, SPARE, 2);
+    panel.send([NEWS, SPARE].map((output) => framed(0x78, 0, 0, output, 3, 7)).join(""));
+    await panel.expect(framed(0x7a, 0, 0, SPARE, 3, 7));
+    for (const name of NEWS_ROUTERS.slice(1)) show.signal(name, "SIGSTOP");
+    panel.send(framed(0x79, 0, 7));
+    await eventually(() => /10027b0[0-2]07/.test(panel.heard));
+    for (const name of NEWS_ROUTERS.slice(1)) show.signal(name, "SIGCONT");
+    const wasCut = (await show.output("world/spare")).program[0] === "v1/d";
+    // On a slow machine the desk may have seen the production stop.
+    assert.ok(panel.heard.includes(framed(0x7b, wasCut ? 1 : 2, 7)), panel.heard);
+    assert.ok(panel.heard.includes(crosspoint(0x03, SPARE, wasCut ? 3 : 2)));
+    await eventually(async () => (await show.take("news/out", ["v1/d"])).result === "ack");
   });
 
   test("a command means the names of its press, though a reload has swapped them since", async () => {

@@ -41,7 +41,7 @@ TEST(HandOff, OnlyADeclaredSurroundMixHasAnEffectsChannel) {
         hand_off_command(read_hand_off("v=0\r\n" + medium, {}).at(0), {}, "1M", "far.ts", "preset").words;
     EXPECT_THAT(command, Contains(HasSubstr(layout)));
     EXPECT_THAT(command, Contains("mpegts"));
-    EXPECT_THAT(command, Not(Contains("0:v:0")));
+    EXPECT_THAT(command, Not(Contains("0:v")));
   }
 }
 

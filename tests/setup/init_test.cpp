@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "access/token_file.h"
@@ -21,13 +20,14 @@ TEST(Init, WritesAShowThatPassesTheCheck) {
   EXPECT_THAT(check.output, testing::Not(HasSubstr("Warning")));
 }
 
-TEST(Init, KnownBugLeavesNoSupervisorsTokenThatNeverExpires) {
+TEST(Init, LeavesNoSupervisorsTokenThatNeverExpires) {
   const Scratch scratch;
   ASSERT_EQ(run_framelock({"init", scratch / "cup"}).status, 0);
   const KnownTokens tokens = read_token_file(scratch / "cup/secrets");
   const Grant& grant = tokens.shared.grants.begin()->second;
   ASSERT_TRUE(grant.supervisor);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(grant.expires), "expires");
+  EXPECT_FALSE(grant.has_expired(std::time(nullptr) + std::chrono::days(29) / 1s));
+  EXPECT_TRUE(grant.has_expired(std::time(nullptr) + std::chrono::days(31) / 1s));
 }
 
 TEST(Init, ChangesNothingWhenItRefuses) {

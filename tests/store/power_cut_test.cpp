@@ -4,6 +4,7 @@
 #include <future>
 
 #include "io/store.h"
+#include "show/input_error.h"
 #include "show/private_file.h"
 #include "show/setting.h"
 #include "store/volatile_disk.h"
@@ -90,6 +91,19 @@ TEST(PowerCut, LeavesAPrivateFileWhole) {
   expect_no_cut_loses_a_save(disk, history, [&](const fs::path& folder) {
     return fs::exists(folder / "file") ? read_text_file(folder / "file") : history.front();
   });
+}
+
+TEST(PowerCut, ASaveWhoseFolderCannotBeSyncedFailsAndIsNotFoundLater) {
+  VolatileDisk disk;
+  write_private_file(disk.path() / "old", "before");
+  disk.error_of_folders = EIO;
+  for (const char* name : {"old", "new"})
+    EXPECT_THROW(write_private_file(disk.path() / name, "after"), InputError);
+  EXPECT_EQ(read_text_file(disk.path() / "old"), "before");
+  EXPECT_FALSE(fs::exists(disk.path() / "new"));
+  disk.error_of_folders = EINVAL;  // The file system has no such sync.
+  write_private_file(disk.path() / "new", "after");
+  EXPECT_EQ(read_text_file(disk.path() / "new"), "after");
 }
 
 }  // namespace

@@ -33,6 +33,10 @@ File read_file(const Descriptor& pin) {
 int sync_or_pass_on(int descriptor, long call) {
   VolatileDisk* disk = the_disk;
   if (disk == nullptr) return static_cast<int>(syscall(call, descriptor));
+  if (disk->error_of_folders != 0 && fs::is_directory(link_to(descriptor))) {
+    errno = disk->error_of_folders;
+    return -1;
+  }
   disk->sync(descriptor);
   return 0;
 }

@@ -44,6 +44,8 @@ class VolatileDisk {
   /// Does nothing for a file that is elsewhere.
   void sync(int descriptor);
 
+  std::atomic<int> error_of_folders = 0;  ///< Unless it is 0, the sync of any folder fails with it.
+
  private:
   using Inode = ino_t;
   using Names = std::map<std::string, Inode>;

@@ -107,17 +107,15 @@ void Api::serve_pages(const Call& call) {
   PageEdits edits;
   if (call.request.method == "POST")
     edits = read_pages(*context_.desk_handle.show(), call.grant, parse_object(call.request.body));
-  const bool is_versioned =
-      edits.made_from || Query(call.request.target, {"versioned"}).integer("versioned", 1, 0) == 1;
   context_.desk_handle.edit_pages(
       call.grant.name, std::move(edits),
-      [this, is_versioned, grant = call.grant, reply = call.reply](DeskPages::Failure failure,
-                                                                   const PageBook& book) {
+      [this, grant = call.grant, reply = call.reply](DeskPages::Failure failure,
+                                                     const DeskPages::Reading& reading) {
         const Show& show = *context_.desk_handle.show();
         switch (failure) {
           case DeskPages::Failure::kNone:
-            return reply(
-                http::json_response(200, report_pages(show, TokenScope(show, grant), book, is_versioned)));
+            return reply(http::json_response(
+                200, report_pages(show, TokenScope(show, grant), reading.book, reading.may_be_old)));
           case DeskPages::Failure::kTooManyPages:
             return reply(http::error_response(400, fmt::format("pages: an operator may have {}", kMaxPages)));
           case DeskPages::Failure::kChanged:

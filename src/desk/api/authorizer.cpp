@@ -61,7 +61,7 @@ const Grant& Authorizer::admit(MonoTime now, const std::string& hash, double cos
   const Grant* granted = grant(hash);
   if (granted == nullptr) {
     throw ApiError(401, "bad_token",
-                   has_expired(hash) ? "token: it has expired"
+                   has_expired(hash) ? "token: it has expired; `framelock token add` gives a new one"
                                      : "token: this desk does not know it, or it has been withdrawn");
   }
   MonoTime& paid_until = paid_until_[hash];

@@ -76,9 +76,10 @@ void DeskHandle::order_start(Id production) {
 void DeskHandle::edit_pages(std::string operator_name, PageEdits edits, DeskPages::Done done) {
   desk_.post([this, name = std::move(operator_name), edits = std::move(edits),
               done = std::move(done)](MonoTime now) {
-    desk_.pages().edit(now, name, edits, [this, done](DeskPages::Failure failure, const PageBook& book) {
-      thread_.post([done, failure, book] { done(failure, book); });
-    });
+    desk_.pages().edit(now, name, edits,
+                       [this, done](DeskPages::Failure failure, const DeskPages::Reading& reading) {
+                         thread_.post([done, failure, reading] { done(failure, reading); });
+                       });
   });
 }
 

@@ -169,7 +169,7 @@ Json report_answer(const Show& show, bool is_take, const Answer& answer) {
   return report;
 }
 
-Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book, bool is_versioned) {
+Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book, bool may_be_old) {
   Json names = Json::object();
   Json ids = Json::object();
   for (const auto& [name, cameras] : book.pages()) {
@@ -179,10 +179,10 @@ Json report_pages(const Show& show, const TokenScope& scope, const PageBook& boo
       ids[name].push_back(is_seen ? Json(id_text(id)) : Json());
     }
   }
-  if (!is_versioned) return {{"pages", std::move(names)}};
   return {{"pages", std::move(names)},
           {"ids", std::move(ids)},
-          {"version", fmt::format("{:016x}", book.digest())}};
+          {"version", fmt::format("{:016x}", book.digest())},
+          {"may_be_old", may_be_old}};
 }
 
 Json report_grant(const Grant& grant) {

@@ -9,9 +9,8 @@ namespace framelock {
 std::vector<std::string> names_of(const Show& show, std::span<const Id> ids);
 
 Json report_answer(const Show& show, bool is_take, const Answer& answer);
-/// A camera that has left the show, or the token's sight, is null. Only an answer that `is_versioned` has
-/// ids and the version.
-Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book, bool is_versioned);
+/// A camera that has left the show, or the token's sight, is null.
+Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book, bool may_be_old);
 Json report_grant(const Grant& grant);
 Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& scope);
 

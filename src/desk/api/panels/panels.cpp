@@ -70,6 +70,9 @@ bool Panels::accept(ByteStream& stream) {
     context_.count_refusal(accepts(stream) ? "too_many_panels" : "panel_address");
     return false;
   }
+  if (std::ranges::any_of(panels_,
+                          [&](const Panel& other) { return other.stream->peer_ip == stream.peer_ip; }))
+    shared_addresses_.insert(stream.peer_ip);
   const auto panel = panels_.insert(panels_.end(), {++panels_ever_, &stream});
   stream.on_close = [this, panel] { panels_.erase(panel); };
   stream.on_bytes = [this, panel](Bytes bytes, ArrivedAt arrived) {
@@ -145,12 +148,12 @@ const std::vector<std::string>& Panels::labels_for(const swp08::Request& request
 }
 
 void Panels::connect(const Panel& panel, const swp08::Request& request, ArrivedAt arrived) {
-  const auto done = [this, request](const Panel& asker, bool is_acknowledged) {
-    if (!is_acknowledged) send_tally(asker, request.point, request.extended);
+  const auto done = [this, request](const Panel& asker, Outcome outcome) {
+    if (outcome != Outcome::kAll) send_tally(asker, request.point, request.extended);
   };
   if (const auto takes = takes_of({&request.point, 1})) return cut(panel, *takes, arrived, done);
   context_.count_refusal("panel_connect");
-  done(panel, false);
+  done(panel, Outcome::kNone);
 }
 
 std::optional<Panels::Takes> Panels::takes_of(Crosspoints points) {
@@ -189,10 +192,15 @@ Id Panels::sound_for(const Output& output, const Sources& sources, std::size_t l
 }
 
 void Panels::cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
-                 const std::function<void(const Panel&, bool)>& done) {
-  if (in_flight_ + takes.size() > kMaxPanelCommandsInFlight) {
+                 const std::function<void(const Panel&, Outcome)>& done) {
+  bool is_refused = in_flight_ + takes.size() > kMaxPanelCommandsInFlight;
+  for (const auto& [production, take] : takes) {
+    for (const auto& [output, sources] : take.changes)
+      is_refused |= is_kept_off(panel, show_->outputs.at(output));
+  }
+  if (is_refused) {
     context_.count_refusal("panel_connect");
-    return done(panel, false);
+    return done(panel, Outcome::kNone);
   }
   const auto results = std::make_shared<std::vector<Result>>();
   for (const auto& [production, take] : takes) {
@@ -206,8 +214,11 @@ void Panels::cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
                                                                                   const Answer& answer) {
              note_answer(changes, answer);
              results->push_back(answer.result);
-             if (asker != nullptr && std::ssize(*results) == all)
-               done(*asker, std::ranges::count(*results, Result::kAck) == all);
+             if (asker == nullptr || std::ssize(*results) < all) return;
+             const auto are_all = [&](Result result) { return std::ranges::count(*results, result) == all; };
+             done(*asker, are_all(Result::kAck)       ? Outcome::kAll
+                          : are_all(Result::kRefused) ? Outcome::kNone
+                                                      : Outcome::kSome);
            });
   }
 }

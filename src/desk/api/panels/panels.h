@@ -23,6 +23,9 @@ class Panels {
   using Crosspoints = std::span<const swp08::Crosspoint>;
   using Takes = std::map<Id, Take>;  ///< By production.
 
+  /// Of the takes of one connect or go. It is `kSome` too if a result is unknown.
+  enum class Outcome : std::uint8_t { kAll, kNone, kSome };
+
   /// A salvo that a panel is building.
   struct Group {
     std::vector<swp08::Crosspoint> points;
@@ -38,6 +41,7 @@ class Panels {
   /// The protects and unprotects of one output from one address.
   struct Protector {
     std::optional<std::size_t> device;  ///< The number that its last protect gave, while that may stand.
+    std::set<std::uint64_t> panels;     ///< The connections on which that device has given it.
     std::size_t in_flight = 0;
     bool last_locks = false;
   };
@@ -71,9 +75,9 @@ class Panels {
   std::optional<Takes> takes_of(Crosspoints points);
   /// What to put on a sound level, for a connect of that camera or sound that comes with those `sources`.
   Id sound_for(const Output& output, const Sources& sources, std::size_t level, Id source);
-  /// Once every take is answered, and if the panel is still there, says whether all were acknowledged.
+  /// Once every take is answered, and if the panel is still there, says what has been cut.
   void cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
-           const std::function<void(const Panel&, bool)>& done);
+           const std::function<void(const Panel&, Outcome)>& done);
   void note_answer(const Changes& changes, const Answer& answer);
   /// `done` is given the panel, or null if that has gone.
   void submit(const Panel& panel, Id production, Action action, ArrivedAt arrived,
@@ -99,6 +103,10 @@ class Panels {
 
   // In panels_protects.cpp.
   void protect(const Panel& panel, const swp08::Request& request, ArrivedAt arrived);
+  /// Whether a protect from that address stands on the output, or is on its way.
+  bool is_protected_from(const Panel& panel, const Output& output);
+  /// Whether the output's protect may be that of another panel at this one's address.
+  bool is_kept_off(const Panel& panel, const Output& output);
   /// The operator who has locked it, or "". Empty while it is not live.
   std::optional<std::string> holder_of(const Snapshot& snapshot, const Output& output);
   /// Empty where `source_at` would be for want of a live output or a level.
@@ -118,6 +126,7 @@ class Panels {
   ViewEvents view_events_;
   std::list<Panel> panels_;
   std::uint64_t panels_ever_ = 0;
+  std::set<std::string> shared_addresses_;  ///< Those that have had two connections at once.
   std::map<Id, Destination> destinations_;
   std::size_t in_flight_ = 0;
 };

@@ -1,5 +1,6 @@
-// A protect is the lock on an output. A connect names no device, so the lock belongs to the panel's address.
-// The desk keeps the devices at one address from undoing each other's.
+// A protect is the lock on an output. The lock belongs to the panel's address, so the desk keeps the panels
+// at one address apart: their protects by the device that each names, and their connects, which name none, by
+// the connection.
 #include "desk/api/panels/panels.h"
 
 namespace framelock {
@@ -15,14 +16,19 @@ void Panels::protect(const Panel& panel, const swp08::Request& request, ArrivedA
   }
   const std::string name = operator_of(panel);
   Protector& protector = destinations_[output->id].protectors[name];
-  const bool stands = protector.in_flight > 0
-                          ? protector.last_locks
-                          : holder_of(context_.desk_handle.snapshot(), *output).value_or(name) == name;
+  const bool stands = is_protected_from(panel, *output);
   if (stands && protector.device.value_or(request.device) != request.device) {
     context_.count_refusal("panel_protect");
     return send_protect(panel, reply, request);
   }
-  if (locks) protector.device = request.device;
+  if (!stands || !protector.device) protector.panels.clear();
+  std::erase_if(protector.panels, [&](std::uint64_t number) {
+    return std::ranges::count(panels_, number, &Panel::number) == 0;
+  });
+  if (locks) {
+    protector.device = request.device;
+    protector.panels.insert(panel.number);
+  }
   protector.last_locks = locks;
   ++protector.in_flight;
   submit(panel, output->production, Lock{output->id, locks}, arrived,
@@ -34,6 +40,22 @@ void Panels::protect(const Panel& panel, const swp08::Request& request, ArrivedA
            const bool has_told_all = announce_protect(context_.desk_handle.snapshot(), id);
            if (!has_told_all && asker != nullptr) send_protect(*asker, reply, request);
          });
+}
+
+bool Panels::is_protected_from(const Panel& panel, const Output& output) {
+  const std::string name = operator_of(panel);
+  const Protector* protector = lookup(destinations_[output.id].protectors, name);
+  if (protector != nullptr && protector->in_flight > 0) return protector->last_locks;
+  return holder_of(context_.desk_handle.snapshot(), output).value_or(name) == name;
+}
+
+bool Panels::is_kept_off(const Panel& panel, const Output& output) {
+  const std::string& address = panel.stream->peer_ip;
+  if (!shared_addresses_.contains(address) || std::ranges::count(config().panels.one_panel, address) > 0)
+    return false;
+  const Protector* protector = lookup(destinations_[output.id].protectors, operator_of(panel));
+  const bool is_own = protector != nullptr && protector->device && protector->panels.contains(panel.number);
+  return !is_own && is_protected_from(panel, output);
 }
 
 std::optional<std::string> Panels::holder_of(const Snapshot& snapshot, const Output& output) {

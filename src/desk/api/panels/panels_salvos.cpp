@@ -39,16 +39,20 @@ void Panels::go(Panel& panel, const swp08::Request& request, ArrivedAt arrived) 
   const std::optional<Takes> takes = name != nullptr        ? takes_of_salvo(*name)
                                      : group.has_overflowed ? std::nullopt
                                                             : takes_of(group.points);
-  const auto done = [this, request, points = group.points](const Panel& asker, bool is_acknowledged) {
-    if (!is_acknowledged) {
+  const auto done = [this, request, points = group.points](const Panel& asker, Outcome outcome) {
+    if (outcome != Outcome::kAll) {
       for (const swp08::Crosspoint& point : points) send_tally(asker, point, asker.extended);
     }
-    asker.stream->send(swp08::gone(request.group, is_acknowledged ? GoResult::kSet : GoResult::kNothing));
+    // SW-P-08 has no word for a go that was made in part. What was not cut has been cleared.
+    const GoResult result = outcome == Outcome::kAll    ? GoResult::kSet
+                            : outcome == Outcome::kNone ? GoResult::kNothing
+                                                        : GoResult::kCleared;
+    asker.stream->send(swp08::gone(request.group, result));
   };
   // Productions share no schedule, so one's refusal could not call off another's cut.
   if (takes && (takes->size() == 1 || !would_fail(panel, *takes))) return cut(panel, *takes, arrived, done);
   context_.count_refusal("panel_salvo");
-  done(panel, false);
+  done(panel, Outcome::kNone);
 }
 
 bool Panels::would_fail(const Panel& panel, const Takes& takes) {

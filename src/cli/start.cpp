@@ -1,0 +1,69 @@
+#include <fmt/ranges.h>
+
+#include <set>
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/desk_client.h"
+#include "desk/start_orders.h"
+
+namespace framelock {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kBetweenLooks = 250ms;
+/// For an order that is obeyed at its last repeat.
+constexpr Duration kTimeToGoLive = 2s;
+
+/// The nodes that do not answer, and the production's own alarms.
+std::set<std::string> obstacles(const json& status, const std::string& production) {
+  std::set<std::string> found;
+  for (const json& alarm : status.at("alarms")) {
+    if (alarm.at("kind") == "node_silent") {
+      found.insert(fmt::format("{} does not answer.", alarm.at("node").get<std::string>()));
+    } else if (alarm.at("subject") == production) {
+      found.insert(alarm.at("text").get<std::string>());
+    }
+  }
+  return found;
+}
+
+void start(const DeskClient& desk, const CLI::Option* production, const std::string& query, bool as_json) {
+  json answer = desk.post("/v1/starts", {{"production", production->as<std::string>()}});
+  const auto is_live = [&] {
+    return json::parse(desk.get("/v1/outputs?" + query).body).at("productions").at(0).at("live") == true;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + StartOrders::kLife + kTimeToGoLive;
+  std::this_thread::sleep_for(kWatchLife);  // A view is live for this long after its routers have stopped.
+  bool has_started = false;
+  while (!(has_started = is_live()) && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(kBetweenLooks);
+
+  const std::string name = answer.at("production");
+  answer["live"] = has_started;
+  if (!has_started)
+    answer["obstacles"] = obstacles(json::parse(desk.get("/v1/status?metric=none").body), name);
+  if (as_json) {
+    fmt::print("{}\n", answer.dump());
+  } else if (has_started) {
+    fmt::print("{} is live\n", name);
+  } else {
+    fmt::print("{} has not started, and the order has lapsed. Give it again once this is mended:\n", name);
+    for (const json& obstacle : answer["obstacles"]) fmt::print("  {}\n", obstacle.get<std::string>());
+  }
+  if (!has_started) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_start(CLI::App& app) {
+  CLI::App* command =
+      app.add_subcommand("start", "Start a production that waits for an order, and lose what its alarm says");
+  const auto desk = std::make_shared<DeskClient>(*command);
+  const CLI::Option* as_json = command->add_flag("--json")->description("Print the outcome as JSON");
+  const std::array options{command->add_option("production", "Such as world")->required()};
+  command->callback([=] { start(*desk, options[0], query_of(options), as_json->count() > 0); });
+}
+
+}  // namespace framelock
