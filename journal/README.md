@@ -31,7 +31,8 @@ The last column names what a later entry has replaced.
 | twins | | replaced |
 | --- | --- | --- |
 | [twin-gateways](twin-gateways.md) | Two senders of one code, and how they number a free camera alike with no link between them. | Who decides, by [twin-gateways-lead](twin-gateways-lead.md). |
-| [twin-gateways-lead](twin-gateways-lead.md) | One gateway leads each stream, and times it by the quicker arrival. | |
+| [twin-gateways-lead](twin-gateways-lead.md) | One gateway leads each stream, and times it by the quicker arrival. | Its cadence, by [one-table](one-table.md). |
+| [one-table](one-table.md) | A packet gets one frame or none, at either twin, and what a gateway cannot know. | |
 | [twins-keep-apart](twins-keep-apart.md) | How twins that measure differently send each slice once. | |
 | [twin-receivers](twin-receivers.md) | Who gives two legs their sequence numbers, and when silence is safer than a repeat. | When a twin may repeat, by [twin-receivers-proof](twin-receivers-proof.md). |
 | [twin-receivers-proof](twin-receivers-proof.md) | A twin sends a frame only on proof that the other leg carries the same. | |
@@ -62,6 +63,7 @@ The last column names what a later entry has replaced.
 | [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
 | [tagged-records](tagged-records.md) | Protobuf with the struct as its schema, and why the framing stays untagged. | |
 | [commands-expire](commands-expire.md) | One rule for every late command, in place of a memory of presses. | |
+| [long-burst](long-burst.md) | A tick that costs what is new in it, a window at each desk, and views as changes. | |
 | [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
 
 | operators | | replaced |
@@ -75,6 +77,10 @@ The last column names what a later entry has replaced.
 | [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
 | [console-trial-left](console-trial-left.md) | Telling a dead hub from a desk that is cut off, when a path is lossy, and a second trial. | |
 | [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |
+| [panels-one-owner](panels-one-owner.md) | How a partial go is told, and why a protect goes by its connection. | |
+| [pages-keep-both](pages-keep-both.md) | Why two saves of a page are both kept, and one router judges first. | |
+| [one-way-to-save](one-way-to-save.md) | A failed sync of a folder, and the savers that went. | |
+| [words-that-misled](words-that-misled.md) | The hand-off, `start`, an incident, the list of cuts and the first token. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
 | [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |
 
@@ -103,6 +109,7 @@ The last column names what a later entry has replaced.
 | [odd-sound](odd-sound.md) | A change of sample rate, coded sound in PCM, and lone cues. | |
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
 | [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
+| [nmos-one-owner](nmos-one-owner.md) | Why the later request owns an address, and what receivers that cannot hear each other cannot know. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |
@@ -191,10 +198,10 @@ The last column names what a later entry has replaced.
 | [crashed-node-cannot-start](bug-crashed-node-cannot-start.md) | A crashed node stayed down on its last good file. |
 | [csv-names-read-as-dates](bug-csv-names-read-as-dates.md) | A name such as "7 Jan" was left for a spreadsheet to read as a date. |
 | [cue-lost-as-a-twin-gateway-returned](bug-cue-lost-as-a-twin-gateway-returned.md) | A cue was lost as a twin gateway came back. |
-| [cue-twice-as-a-delay-grows](bug-cue-twice-as-a-delay-grows.md) | Twin gateways air a cue and a picture twice as a delay grows (open). |
-| [cue-twice-as-pictures-return](bug-cue-twice-as-pictures-return.md) | A cue airs twice if a twin's pictures come back just before a slip (open). |
+| [cue-twice-as-a-delay-grows](bug-cue-twice-as-a-delay-grows.md) | Twin gateways air a cue and a picture twice as a delay grows, until [one-table](one-table.md). |
+| [cue-twice-as-pictures-return](bug-cue-twice-as-pictures-return.md) | A cue airs twice if a twin's pictures come back just before a slip, until [one-table](one-table.md). |
 | [cue-twice-at-a-slip](bug-cue-twice-at-a-slip.md) | A cue fires twice at a slow camera's slip, if one twin heard it late. |
-| [cue-twice-behind-a-backlog](bug-cue-twice-behind-a-backlog.md) | A cue can fire twice if an inserter starts behind a backlog (open). |
+| [cue-twice-behind-a-backlog](bug-cue-twice-behind-a-backlog.md) | A cue can fire twice if an inserter starts behind a backlog, until [one-table](one-table.md). |
 | [cues-fire-twice](bug-cues-fire-twice.md) | Every cue fired twice from twin gateways. |
 | [cues-in-odd-packets](bug-cues-in-odd-packets.md) | Two ways to lose a cue that had come. |
 | [cues-lost-at-twin-gateways](bug-cues-lost-at-twin-gateways.md) | The second twin dropped every cue. |
@@ -283,7 +290,7 @@ The last column names what a later entry has replaced.
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
 | [odd-router-stops-takes](bug-odd-router-stops-takes.md) | One router on another delay stopped every take. |
 | [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
-| [off-air-over-one-route](bug-off-air-over-one-route.md) | An output reads as wholly off air if one destination has no route at a start (open). |
+| [off-air-over-one-route](bug-off-air-over-one-route.md) | An output read as wholly off air if one destination had no route at a start. |
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
 | [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
@@ -303,7 +310,8 @@ The last column names what a later entry has replaced.
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
 | [paused-node-keeps-a-refusal](bug-paused-node-keeps-a-refusal.md) | A node that was paused over two reloads keeps a false `show_refused` (open). |
 | [picture-waits-for-an-sdp-file](bug-picture-waits-for-an-sdp-file.md) | Outputs stopped while the disk of their SDP files hung. |
-| [playout-stamps-in-a-glide](bug-playout-stamps-in-a-glide.md) | Sound with stamps of playout is broken while a delay glides (open). |
+| [output-by-the-wrong-network](bug-output-by-the-wrong-network.md) | A multicast output left by the wrong network, and read as live. |
+| [playout-stamps-in-a-glide](bug-playout-stamps-in-a-glide.md) | Sound with stamps of playout was broken while a delay glided. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
 | [power-cut-told-as-nothing](bug-power-cut-told-as-nothing.md) | A power cut was told as "nothing on air, 1 s". |

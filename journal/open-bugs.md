@@ -9,7 +9,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.KnownBugAreNotReplaced*`, `SpareDisk.KnownBug*` |
+| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost. `SpareDisk.KnownBug*` |
 | An earlier file wakes its own schedule, or begins afresh | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
@@ -27,7 +27,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A press within the lead at a slow rate | `SlowRate.KnownBug*` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| Two saves of one page, and a hub that missed an edit | `PagesOfAnOperator.KnownBug*` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 
 | wrong or missing pictures and sound | test |
@@ -37,16 +36,11 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A stray encoder | `stray_airs_in_a_pause` |
 | Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
 | The wrong pitch | `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |
-| A cascade's fade | `Cascade.KnownBug*` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
-| Lost cues | `DataIn.KnownBug*`, `TwinGateways.KnownBugAFreeCue*`, `TwinStream.KnownBugACue*` |
-| Cues at twins after a jump | `TwinStream.KnownBugTheFirstCue*`. [One that fires twice behind a backlog](bug-cue-twice-behind-a-backlog.md) has none |
-| A cue airs twice at twins as a delay grows, as pictures return, or at a slip | `cue_airs_twice_as_a_delay_grows`, `cue_airs_twice_as_a_twins_pictures_return`, `PictureClock.KnownBugDataSlips*` |
-| Data at twins with two timestamps in a frame, or coarse ones | `DataIn.KnownBugASecondTimestampLeaves*`, `PictureClock.KnownBug*`. Each shows that one gateway's result depends on when packets come |
+| A first cue long behind a marker | `DataIn.WithNoRoom*` shows that it is counted |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
-| Stamps of playout while the delay glides | `PlayoutStamps.KnownBug*` |
 | The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
 
 | lost and late frames | test |
@@ -57,8 +51,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
-| A delay that keeps coming back | `TwinNumberer.KnownBug*` |
-| A small jump at twin gateways | `TwinStream.KnownBugPictures*`, `TwinGateways.KnownBugALongerDelay*` |
+| A wrong key at twins under two faults | `TableSearch.*AtTwins` fails with `TABLE_SEEDS=1014-1014`, and with 1071, 1502 and 1565 |
+| A delay that keeps coming back | `TwinStream.KnownBugADelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
@@ -75,20 +69,15 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | NMOS, panels and tally | test |
 | --- | --- |
-| Two receivers on one address | `two_receivers_one_address` |
-| A cancel between twins that hear one way | `TwinsInTurn.KnownBug*` |
-| A go across two productions | `go_cuts_one_production_of_two` |
-| Panels behind one address | `panel_cuts_anothers_protected_output` |
 | Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
 | Green lamps that two desks share | `green_lamp_dark_with_two_desks` |
 
 | status and security | test |
 | --- | --- |
 | One silent level | `AirOfSound.KnownBug*` |
-| One destination has no route at a start | `AirOfAReceiver.KnownBug*` |
 | An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
 | An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
-| A withdrawal beyond a break, and the token of `init` | `SpreadingToTwoProductions.KnownBug*`, `Init.KnownBug*` |
+| A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |
 

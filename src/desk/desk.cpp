@@ -26,9 +26,9 @@ struct Desk::Parts {
   /// False if it makes no sense.
   bool take(MonoTime now, const Message& message) {
     if (message.topic == Topic::kAnswer) {
-      const auto answers = decode<std::vector<Answer>>(message.body);
-      if (!answers) return false;
-      for (const Answer& answer : *answers) commands.on_answer(answer);
+      const auto replies = decode<Replies>(message.body);
+      if (!replies) return false;
+      commands.on_replies(*replies);
     } else if (message.topic == Topic::kView) {
       auto bulletin = decode<ViewMessage>(message.body);
       if (!bulletin) return false;
@@ -101,8 +101,8 @@ void Desk::order_start(MonoTime now, Id production) {
 }
 
 void Desk::on_show(MonoTime now) {
-  for (const auto& [id, production] : show().productions) {
-    for (const Id router : production.routers) keep(now, router, Attention::kIdle);
+  for (const auto& [id, node] : show().nodes) {
+    if (node.role == Role::kRouter) keep(now, id, Attention::kIdle);  // Spares hold pages too.
   }
   parts_->views.on_show(now);
   parts_->tokens.on_show();

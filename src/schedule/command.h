@@ -94,6 +94,9 @@ struct Command {
   Order order;
   /// What is left of its patience when the frame `pressed` is due, plus the production's slack.
   Duration patience = kUsualPatience;
+  /// Its desk never had the show file of its press. Another command under its number may be its own first
+  /// try.
+  bool may_be_misread = false;
   std::uint64_t version = 0;  ///< Of the show by which its sender has named sources and sound levels.
 
   /// A booking stands apart from its sender's order, and can be cancelled.

@@ -102,6 +102,15 @@ struct Remembered {
   Answer answer(const CommandKey& key) const { return {key, result, reason, frame, warnings}; }
 };
 
+/// See schedule/checksum.h.
+struct PastHash {
+  std::uint64_t hash = 0;
+  // Where the next tick's sweep goes on.
+  CommandKey next_answer;
+  std::uint64_t next_turn = 0;
+  Id next_output{};
+};
+
 /// A production's whole schedule. The default value is that of a production that has never run.
 struct ScheduleState {
   FrameNumber changed = 0;     ///< The last tick that had something in it, or the one before its generation.
@@ -113,6 +122,7 @@ struct ScheduleState {
   Rate rate;  ///< As last adopted. It turns the limits into numbers of frames.
   Leases leases;
   std::map<std::uint64_t, FrameNumber> turns;  ///< Those that have been decided, with their presses.
+  PastHash past;
   schedule::Seats seats;
   Adoption adoption;
   catalogue::State catalogue;
@@ -124,6 +134,9 @@ bool is_well_formed(const ScheduleState& state);
 
 /// The answer to the command of which this one is a copy or a retry, or null.
 const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed);
+
+/// The answer to some command of that name, or null.
+const Remembered* answer_under(const ScheduleState& state, const CommandId& id);
 
 /// Applies one slot of a committed tick, and gives an answer for each of its commands, repeated ones
 /// included. One that comes before its turn leaves no trace, and is to be offered again. Ticks must come in

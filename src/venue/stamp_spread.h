@@ -15,7 +15,8 @@ class StampSpread {
 
   void add(std::uint32_t timestamp) { recent_.push_back(timestamp); }
   void clear() { recent_.clear(); }
-  /// The ticks by which a grid through `point` should move. It is at most half a period.
+  /// The ticks by which a grid through `point` should move. It is at most half a period, and none while
+  /// the grid is well placed.
   std::int32_t ticks_to_middle(std::uint32_t point) const;
 
  private:

@@ -63,7 +63,7 @@ void fuzz(Draws draws) {
         form<SoundReport>(Topic::kSound),
         form<PageMessage>(Topic::kPages),
         form<Submission>(Topic::kCommand),
-        form<std::vector<Answer>>(Topic::kAnswer),
+        form<Replies>(Topic::kAnswer),
         form<ViewRequest>(Topic::kWatch),
         form<ViewMessage>(Topic::kView),
     });

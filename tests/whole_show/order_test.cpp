@@ -186,6 +186,19 @@ TEST(Names, AnotherRangeOrDateUnderAUsedNumberIsRefused) {
   EXPECT_EQ(again([&](Press& other) { other.pressed_frame = now + 5; }).reason, Reason::kIdReused);
 }
 
+TEST(Names, ADeskThatHasStartedSinceThePressRepeatsARefusalAndMakesNone) {
+  Studio studio;
+  Press press{"anna", "anna", 1, {}, 5s, kHome, Take{to(2)}};
+  ASSERT_EQ(studio.submit(press).result, Result::kAck);
+  press.action = Take{to(3)};
+  Press at_a_new_desk = press;
+  at_a_new_desk.may_be_misread = true;
+  EXPECT_EQ(studio.submit(at_a_new_desk, "b").result, Result::kUnknown);
+  const Answer refusal = studio.submit(press);
+  EXPECT_EQ(refusal.reason, Reason::kIdReused);
+  EXPECT_EQ(studio.submit(at_a_new_desk, "b"), refusal);
+}
+
 TEST(Names, ASalvoIsKnownByItsNameAndNotByItsCuts) {
   Studio studio;
   Press press{"anna", "anna", 1, {}, 1s, kHome, Take{to(2)}};
@@ -420,6 +433,39 @@ TEST_F(InFlight, AFloodOfWideSalvosIsSentAboutOnce) {
   EXPECT_THAT(answers, Each(Field(&Answer::result, testing::Ne(Result::kUnknown))));
 }
 
+TEST_F(InFlight, TheBacklogOfAStalledDeskReachesRoutersByTheHandfulAndHoldsUpNoFreshTake) {
+  studio.world.run_for(5s);
+  Press press{.operator_name = "anna", .sender = "anna", .production = kHome, .action = Take{to(2)}};
+  press.connection = 1;
+  press.pressed_frame = studio.show->rate.frame_at(studio.world.now() - 3s);
+  for (press.sequence = 1; press.sequence <= 4000U; ++*press.sequence) send(press);
+  press.pressed_frame.reset();
+  press.action = Take{to(1)};
+  send(press);
+  studio.world.run_for(200ms);
+  EXPECT_EQ(answers.back().result, Result::kAck);
+  const Status status = decode<Status>(studio.statuses().at(id_of("a/r1"))).value();
+  double pending = 0;
+  for (const Metric& metric : status.metrics) pending += metric.name == "commands_pending" ? metric.value : 0;
+  EXPECT_LT(pending, 250);
+  studio.world.run_for(7s);
+  answers.pop_back();
+  EXPECT_THAT(answers, Each(Field(&Answer::reason, Reason::kHeldUp)));
+}
+
+TEST(FullDisks, NeverFillADesksWindow) {
+  Studio studio(R"({ at_s = 0, for_s = 30, do = "full_disk", node = ["a/r1", "a/r2"] })");
+  studio.world.run_for(1s);
+  const auto send = [&](const Action& action) {
+    const Press press{.operator_name = "ben", .sender = "ben", .production = kHome, .action = action};
+    studio.desk().post([&, press](MonoTime now) { studio.desk().submit(now, press, [](const Answer&) {}); });
+    studio.world.run_for(2500us);
+  };
+  for (int count = 0; count < 2000; ++count) send(Preview{to(3)});
+  send(Take{to(3)});
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam3");
+}
+
 TEST_F(InFlight, AFloodHoldsUpNoOtherOperator) {
   for (int count = 0; count < 4000; ++count) send(CancelAt{count});
   studio.world.run_for(300ms);
@@ -532,6 +578,43 @@ TEST_F(BehindAColdTake, ABookingThatPassesLetsNothingElsePass) {
   time_for({Take{to(3)}, exact(2, 1min), Take{to(1)}, exact(2, 2min), Lock{kOutput}});
   EXPECT_GT(answers[3].frame, answers[1].frame);
   EXPECT_EQ(output().cut_at(studio.leaving_in(0s)).second.cameras, to(1).at(kOutput));
+}
+
+TEST_F(InFlight, ABurstHoldsUpNoViewOfATake) {
+  const std::vector<Id>& outputs = studio.show->productions.at(id_of("wide")).outputs;
+  Press press{.operator_name = "anna", .sender = "anna", .production = id_of("wide")};
+  for (std::size_t count = 1; count <= 2400; ++count) {
+    press.action = Take{{{outputs[1 + count % 20], to(1).at(kOutput)}}};
+    send(press);
+    studio.world.run_for(2500us);
+    if (count % 200 != 0) continue;
+    press.action = Take{{{outputs[0], to(1).at(kOutput)}}};
+    const FrameNumber frame = studio.submit(press).frame;
+    studio.world.run_for(10ms);
+    const Watched watched = studio.desk().shared_views().get()->at(id_of("wide"));
+    EXPECT_TRUE(watched.live && watched.view->outputs.at(outputs[0]).cuts.contains(frame)) << count;
+  }
+}
+
+TEST(Bookings, OfAColdCameraFarAheadAirThoughNothingElseHappens) {
+  Studio studio;
+  studio.world.run_for(8s);  // The lead has settled.
+  const FrameNumber frame = studio.leaving_in(20s);
+  ASSERT_EQ(studio.press(Take{to(3), frame, frame, true}).result, Result::kAck);
+  EXPECT_EQ(studio.shown(frame - 1), "v1/cam1");
+  EXPECT_EQ(studio.shown(frame), "v1/cam3");
+}
+
+TEST_F(InFlight, AViewThatHasMissedAChangeSoonCatchesUp) {
+  ASSERT_TRUE(studio.view("b").live);
+  cut_off_for(200ms);
+  const FrameNumber missed = studio.press(Take{to(1)}).frame;
+  studio.world.run_for(200ms);
+  studio.press(Lock{kOutput});
+  studio.world.run_for(200ms);
+  const OutputView seen = studio.desk("b").shared_views().get()->at(kHome).view->outputs.at(kOutput);
+  EXPECT_TRUE(seen.cuts.contains(missed));
+  EXPECT_EQ(seen.locked_by, "anna");
 }
 
 TEST_F(InFlight, ARundownHoldsUpNoViewOfATake) {

@@ -137,14 +137,16 @@ std::optional<Adopted> Adopter::adopted() const {
                  adoption().objections};
 }
 
-std::vector<Cut> Adopter::cuts_of(Id id, const OutputState& output, FrameNumber first) const {
+std::vector<Cut> Adopter::cuts_of(Id id, const OutputState& output, FrameNumber first,
+                                  FrameNumber end) const {
   std::vector<Cut> cuts;
-  for (auto cut = cut_in_force(output.cuts, first); cut != output.cuts.end(); ++cut)
+  for (auto cut = cut_in_force(output.cuts, first);
+       cut != output.cuts.end() && (cuts.empty() || cut->first < end); ++cut)
     cuts.push_back({cut->first, cut->second.cameras});
   const auto& files = adoption().files;
   if (files.empty() || (files.rbegin()->first <= first && files.rbegin()->second == node_.show().digest))
     return cuts;
-  for (auto file = files.upper_bound(first); file != files.end(); ++file) {
+  for (auto file = files.upper_bound(first); file != files.end() && file->first < end; ++file) {
     const auto after = std::ranges::upper_bound(cuts, file->first, {}, &Cut::frame);
     if (after == cuts.begin() || std::prev(after)->frame == file->first) continue;
     const Cut& before = *std::prev(after);

@@ -27,8 +27,8 @@ class Adopter {
   /// Empty until two disks have the review of the state's version.
   std::optional<Adopted> adopted() const;
 
-  /// An output's cuts from frame `first` on, each with the settings by which it is made.
-  std::vector<Cut> cuts_of(Id id, const OutputState& output, FrameNumber first) const;
+  /// An output's cuts for the frames from `first` up to `end`, each with the settings by which it is made.
+  std::vector<Cut> cuts_of(Id id, const OutputState& output, FrameNumber first, FrameNumber end) const;
 
  private:
   const Adoption& adoption() const { return member_.state().adoption; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "router/production/uses.h"
+#include "router/router_plan.h"
 
 namespace framelock {
 namespace {
@@ -13,6 +14,10 @@ namespace {
 constexpr Duration kLeadSettles = 3s;
 /// A schedule that is further behind the air than this counts as stopped.
 constexpr Duration kStalledAfter = 200ms;
+/// A cut list is made at each change, so it has only the cuts that media can need: those of frames that are
+/// still watched for, and those whose cameras must be asked for within the longest delay and a little more.
+constexpr Duration kCutsBehind = kLateWatch + 100ms;
+constexpr Duration kCutsAhead = kMaxDelay + 2s;
 /// Rejoining takes a moment, but someone must learn that it was needed.
 constexpr Duration kMendedAlarmLasts = 10min;
 
@@ -120,7 +125,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   leasing_.poll(now);
   if (on_time(now)) {
     node_.confirm_time();
-    watchers_.tell(now, member_.state(), member_.committed());
+    watchers_.tell(now, member_.state());
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
   return std::min({effects.wake, era_asker_.poll(now), now + 100ms});
@@ -189,7 +194,12 @@ std::optional<Duration> ProductionMember::better_lead() {
 
 void ProductionMember::update_cut_list(bool standby_changed) {
   const schedule::TickRange airable = member_.airable();
-  cut_list_.first = std::max(airable.first, airable.last - member_.state().rate.frames_in(kHistory));
+  const Rate rate = member_.state().rate;
+  const FrameNumber present = to_come(member_.state());
+  if (airable.last != cut_list_.committed) {
+    cut_list_.first = std::max({airable.first, airable.last - rate.frames_in(kHistory),
+                                std::min(airable.last, present) - rate.frames_in(kCutsBehind) - 1});
+  }
   cut_list_.committed = airable.last;
   cut_list_.holders = airable.empty() ? Holders{} : member_.state().leases.holders;
   cut_list_.leased = airable.last + (cut_list_.holders.empty() ? 0 : lease_frames(member_.state().rate));
@@ -198,9 +208,11 @@ void ProductionMember::update_cut_list(bool standby_changed) {
     return;
   }
   const ScheduleState& state = member_.state();
-  if (!standby_changed && state.changed == cut_list_changed_ && airable.last < cut_list_expires_) return;
+  if (!standby_changed && state.changed == cut_list_changed_ && airable.last < cut_list_expires_ &&
+      present + rate.frames_in(kCutsAhead) < cut_list_ends_)
+    return;
   cut_list_changed_ = state.changed;
-  cut_list_expires_ = kForever;
+  cut_list_expires_ = cut_list_ends_ = kForever;
 
   std::map<Id, OutputCuts> outputs;
   for (const auto& [id, output] : state.outputs) {
@@ -209,7 +221,11 @@ void ProductionMember::update_cut_list(bool standby_changed) {
     if (own != nullptr && own->initial.size() != output.layers()) continue;
     OutputCuts& cut_list = outputs[id];
     cut_list.first_frame = output.first_frame;
-    cut_list.cuts = adopter_.cuts_of(id, output, cut_list_.first);
+    const auto beyond =
+        output.cuts.upper_bound(std::max(cut_list_.first, present + rate.frames_in(kCutsAhead)));
+    const FrameNumber end = beyond != output.cuts.end() ? beyond->first : kForever;
+    cut_list_ends_ = std::min(cut_list_ends_, end);
+    cut_list.cuts = adopter_.cuts_of(id, output, cut_list_.first, end);
     for (const Previewed& preview : output.previews) {
       if (preview.until <= airable.last) continue;
       cut_list_expires_ = std::min(cut_list_expires_, preview.until);

@@ -1,0 +1,83 @@
+// One gateway's copy of a stream's table, and what it must not do until its twin has the same.
+#pragma once
+
+#include "venue/frame_table.h"
+#include "venue/pairing.h"
+
+namespace framelock {
+
+/// Where a new segment may begin, so as to change nothing that one gateway has sent.
+struct TableFloor {
+  FrameNumber first = 0;
+  std::int64_t from = std::numeric_limits<std::int64_t>::min();
+
+  void raise_to(const TableFloor& other);
+};
+
+/// A change takes two steps. One twin asks, and stops using the table where the new segment would begin. The
+/// other lays that segment, past all that it has used itself, and the first takes the new edition from its
+/// report. So neither ever uses an entry that is later changed.
+class AgreedTable {
+ public:
+  explicit AgreedTable(TickScale scale) : scale_(scale), table_(scale) {}
+
+  const FrameTable& table() const { return table_; }
+  ShowTime edition() const { return edition_; }
+  const std::optional<TableChange>& change() const { return change_; }
+  /// It changes whenever the twin must hear at once.
+  std::uint32_t revision() const { return revision_; }
+  TableReport report() const { return {edition_, table_.segments(), change_, reach_}; }
+
+  /// What a gateway has lost matters only if it `has_twin`, which may have sent that.
+  void note_heard(const Sighting& sighting, bool has_twin);
+  void note_used(const Sighting& sighting, FrameNumber frame);
+  bool is_heard(ShowTime now) const;
+  /// The sequence number at which the stream's timestamps have just gone back, if they have.
+  std::optional<std::uint16_t> went_back_at(ShowTime now) const;
+  /// Whether they have, or may have among packets that were lost.
+  bool may_have_gone_back(ShowTime now) const;
+  /// Then this says whether the timestamp may have been another picture's too.
+  bool may_be_used_again(const Sighting& sighting, std::uint32_t lead) const;
+  /// For a packet that has waited or been overtaken: whether the twin may have sent it under another entry.
+  bool may_have_aired(const Sighting& sighting) const;
+  /// The twin never answered, and may have sent what has waited until now.
+  void give_up_waiting(ShowTime now) { given_up_until_ = now; }
+  /// Whether either twin has used that timestamp, or a later one.
+  bool has_either_passed(std::uint32_t timestamp) const;
+  /// The last frame that either twin has used, or else the last segment's first.
+  FrameNumber last_in_use() const;
+  /// Whether the change that this gateway has asked for could give the timestamp another frame.
+  bool is_in_question(std::uint32_t timestamp, ShowTime now) const;
+  TableFloor floor(std::uint32_t lead) const;
+
+  void ask(const TableChange& change);
+  /// Makes a new edition, which answers any change that was asked of the last. Without a segment it refuses.
+  void publish(const std::optional<TableSegment>& segment, bool reuses_timestamps, ShowTime now);
+  /// Takes the twin's table, if that is the later.
+  void hear(const TableReport& twins);
+
+ private:
+  struct JumpBack {
+    ShowTime at;
+    std::optional<std::uint16_t> sequence;  ///< Empty if it is only suspected.
+    std::uint32_t tie_before = 0;           ///< As in TableFit.
+  };
+
+  void reuse_timestamps(std::optional<std::uint16_t> sequence);
+  bool has_passed(const TableReach& reach, std::uint32_t timestamp) const;
+
+  TickScale scale_;
+  FrameTable table_;
+  ShowTime edition_;
+  std::optional<TableChange> change_;
+  std::uint32_t revision_ = 0;
+  TableReach reach_;
+  TableReach twins_reach_;
+  std::optional<std::uint32_t> last_heard_;
+  ShowTime heard_at_;
+  std::uint32_t last_tie_ = 0;
+  std::optional<JumpBack> jump_back_;
+  ShowTime given_up_until_;
+};
+
+}  // namespace framelock
