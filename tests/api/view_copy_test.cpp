@@ -100,7 +100,7 @@ void do_anything(Machine& machine) {
                                                   CancelAt{frame}, preview(output, number),
                                                   Preview{{{output, {}}}}, Lock{output, number == 1}));
   if (*rc::gen::element(0, 1, 2, 3, 4, 5) > 0) return;
-  machine.declare(0, {{kOut1, {camera(1)}}, {output, {camera(2)}}}, machine.tick);
+  machine.adopt({{kOut1, {camera(1)}}, {output, {camera(2)}}}, machine.tick);
   apply_slot(machine.state, machine.tick, 0, {.lead = number * 10ms});
 }
 

@@ -58,7 +58,7 @@ class Play {
     its.crash();
     its.holds_up_log = its.holds_up_reads = its.holds_up_schedules = false;
   }
-  void start(Id router) const { studio_.cluster.start(router); }
+  void start(Id router) { studio_.cluster.start(router); }
 
   void take() {
     const std::string sender = fmt::format("take{}", history_.takes.size());

@@ -8,7 +8,7 @@
 
 namespace {
 
-struct Records {
+struct OldRecords {
   framelock::format4::Roster roster{};
   framelock::Buffer snapshot;
   std::vector<framelock::Buffer> ticks;
@@ -19,7 +19,7 @@ struct Records {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace framelock;
   format1::read_cut({data, size});
-  const auto records = unpack<Records>({data, size});
+  const auto records = unpack<OldRecords>({data, size});
   if (!records) return 0;
   const format4::Stored stored{records->roster, records->snapshot, records->ticks};
   for (const auto& ledger : {format1::convert(stored, {}), format3::convert(stored),

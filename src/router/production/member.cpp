@@ -195,7 +195,7 @@ std::optional<Duration> ProductionMember::better_lead() {
 void ProductionMember::update_cut_list(bool standby_changed) {
   const schedule::TickRange airable = member_.airable();
   const Rate rate = member_.state().rate;
-  const FrameNumber present = to_come(member_.state());
+  const FrameNumber present = node_.timebase().locked ? leaving(now_) : member_.state().changed;
   if (airable.last != cut_list_.committed) {
     cut_list_.first = std::max({airable.first, airable.last - rate.frames_in(kHistory),
                                 std::min(airable.last, present) - rate.frames_in(kCutsBehind) - 1});
