@@ -15,20 +15,29 @@ namespace {
 
 constexpr int kCannotRun = 127;
 
-/// Runs between fork and exec, where another thread may have held any lock: so no allocation.
-[[noreturn]] void become(char* const* arguments, int log, pid_t parent) {
+/// Runs between vfork and exec, in the parent's memory: so nothing but system calls.
+[[noreturn]] void become(const Child::Wiring& wiring, char* const* arguments, pid_t parent) {
   sigset_t none;
   sigemptyset(&none);
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (log >= 0) {
-    dup2(log, STDOUT_FILENO);
-    dup2(log, STDERR_FILENO);
+  for (int stream = 0; stream <= STDERR_FILENO; ++stream) {
+    if (wiring.streams[stream] >= 0) dup2(wiring.streams[stream], stream);
   }
   closefrom(STDERR_FILENO + 1);
-  if (getppid() == parent) execvp(arguments[0], arguments);
+  if (getppid() == parent) execvp(wiring.program.empty() ? arguments[0] : wiring.program.c_str(), arguments);
   _exit(kCannotRun);
+}
+
+/// After a fork, each page that a node's media threads wrote to would cost them a fault.
+pid_t spawn(const Child::Wiring& wiring, char* const* arguments) {
+  const pid_t parent = getpid();
+  // NOLINTBEGIN(*vfork,*Vfork): posix_spawn cannot tie a child's life to its parent's.
+  const pid_t pid = vfork();
+  if (pid == 0) become(wiring, arguments, parent);
+  // NOLINTEND(*vfork,*Vfork)
+  return pid;
 }
 
 }  // namespace
@@ -36,18 +45,19 @@ constexpr int kCannotRun = 127;
 std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
 Child::Child(const std::vector<std::string>& command, const std::filesystem::path& log) {
-  std::vector<std::string> words = command;
+  const Descriptor log_file(
+      log.empty() ? -1 : checked(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), log));
+  start({{-1, log_file.get(), log_file.get()}}, command);
+}
+
+Child::Child(const Wiring& wiring, const std::vector<std::string>& command) { start(wiring, command); }
+
+void Child::start(const Wiring& wiring, std::vector<std::string> words) {
   std::vector<char*> arguments;
   arguments.reserve(words.size() + 1);
   for (std::string& word : words) arguments.push_back(word.data());
   arguments.push_back(nullptr);
-
-  const Descriptor log_file(
-      log.empty() ? -1 : checked(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), log));
-  const pid_t parent = getpid();
-  const std::string what = "starting " + command.front();  // The child may not allocate.
-  pid_ = checked(fork(), what);
-  if (pid_ == 0) become(arguments.data(), log_file.get(), parent);
+  pid_ = checked(spawn(wiring, arguments.data()), "starting " + words.front());
 }
 
 Child::~Child() {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -18,9 +19,15 @@ std::filesystem::path this_program();
 /// own, so that Ctrl-C reaches only the parent, which stops its children in good order.
 class Child {
  public:
+  struct Wiring {
+    std::array<int, 3> streams{-1, -1, -1};  ///< Its input, output and errors. -1 shares the parent's.
+    std::string program;                     ///< If that is not the command's first word.
+  };
+
   /// `command` starts with the program, which is looked for on PATH. Its output is appended to `log`, or
   /// shares the parent's if that is empty. A program that cannot be run exits with status 127.
   explicit Child(const std::vector<std::string>& command, const std::filesystem::path& log = {});
+  Child(const Wiring& wiring, const std::vector<std::string>& command);
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
   /// Kills it.
@@ -37,6 +44,7 @@ class Child {
   int stop(Duration patience = 3s);
 
  private:
+  void start(const Wiring& wiring, std::vector<std::string> words);
   void reap(int options);
 
   pid_t pid_ = 0;
