@@ -20,7 +20,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(system REQUIRED IMPORTED_TARGET
-  libgcrypt libisal libxxhash tomlplusplus libjpeg libturbojpeg libavcodec libavutil libswscale samplerate)
+  libgcrypt libisal libxxhash tomlplusplus libjpeg libturbojpeg libavcodec libavutil libswscale samplerate srt)
 
 # All that a node runs on air.
 file(GLOB_RECURSE node_sources CONFIGURE_DEPENDS src/*.cpp)

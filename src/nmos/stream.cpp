@@ -100,6 +100,7 @@ class Lister {
     for (std::size_t index = 0; index < delivery->rtp.size(); ++index) {
       const RtpOutput& rtp = delivery->rtp[index];
       const int copy = rtp.number;
+      if (copy == RtpOutput::kOfHandOff) continue;
       for (std::size_t layer = 0; layer < rtp.layers.size(); ++layer) {
         const std::string part = (rtp.layers.size() > 1 ? fmt::format(" layer {}", layer + 1) : "") +
                                  (copy > 1 ? fmt::format(" copy {}", copy) : "");

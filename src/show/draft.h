@@ -36,6 +36,7 @@ struct Draft {
   bool is_on_air_by_default = true;
   std::set<std::string> source_specific_groups;  ///< As they were claimed.
   std::vector<std::pair<SentStream, Setting>> sent_streams;
+  std::vector<std::pair<Id, Setting>> hand_offs;  ///< Each table, with its output.
   /// Sounds with neither `rtp` nor `test_tone`, by name, but for those of synthetic cameras.
   std::vector<std::pair<std::string, Setting>> unasked_tones;
 
@@ -89,6 +90,8 @@ void read_nmos(Draft& draft, const Setting& file);
 void read_endpoints(Draft& draft);
 /// Gives the endpoints their marks.
 void read_dscp(Show& show, const Setting& network);
+/// Comes after the endpoints, since a twin sends its leg to the other's machine.
+void read_hand_offs(Draft& draft);
 /// Fails if two streams go to one address. The endpoints say which receivers share a machine.
 void check_sent_streams(const Draft& draft);
 

@@ -130,7 +130,8 @@ RtpSource read_rtp_source(Draft& draft, const Setting& camera, const Setting& ve
 
 void read_rtp_outputs(Draft& draft, const Setting& table, const Setting& production, Output& output) {
   const Setting format = own_or_shared(table, production, "format");
-  if (format || table["rtp"]) output.format = read_program_format(format);
+  if (format || table["rtp"] || table["hand_off"]) output.format = read_program_format(format);
+  for (const Setting& hand_off : table["hand_off"].list()) draft.hand_offs.emplace_back(output.id, hand_off);
   for (const Id camera : output.initial) {
     if (camera == Id{}) continue;
     if (const auto conflict = format_conflict(output, draft.show.cameras.at(camera)))

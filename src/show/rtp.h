@@ -82,6 +82,9 @@ enum class Stamping : std::uint8_t {
 
 /// One destination to which a receiver sends an output's picture, or one of its levels.
 struct RtpOutput {
+  /// The `number` of a stream that feeds a hand-off. No control system sees it.
+  static constexpr int kOfHandOff = 0;
+
   Id flow{};         ///< The output's own id, or the level's flow.
   std::string name;  ///< "world/out1" or "world/out1/sound1".
   RtpFormat format;
@@ -113,6 +116,8 @@ RtpSource read_rtp_source(Draft& draft, const Setting& camera, const Setting& ve
 RtpInput read_rtp_input(Draft& draft, const Setting& table, const Setting& venue, RtpInput input);
 /// Adds each entry of a level's `rtp` to the output's deliveries. `level` has its flow, name and format.
 void read_rtp_destinations(Draft& draft, const Setting& entries, const RtpOutput& level, Output& output);
+/// Fills in a sound's `packet_samples` and `channel_order`.
+void read_sound_packing(const Setting& packet_us, const Setting& channel_order, RtpOutput& rtp);
 /// Fills in the format of an output that has its layers and deliveries, and each delivery's RTP.
 void read_rtp_outputs(Draft& draft, const Setting& table, const Setting& production, Output& output);
 

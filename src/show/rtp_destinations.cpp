@@ -135,6 +135,11 @@ int channels_in(const std::string& group) {
   return kGroups.contains(group) ? kGroups.at(group) : 0;
 }
 
+void read_sound_packing(const Setting& packet_us, const Setting& channel_order, RtpOutput& rtp) {
+  rtp.packet_samples = read_packet_samples(packet_us, std::get<SoundFormat>(rtp.format));
+  rtp.channel_order = read_channel_order(channel_order, std::get<SoundFormat>(rtp.format));
+}
+
 void read_rtp_destinations(Draft& draft, const Setting& entries, const RtpOutput& level, Output& output) {
   if (entries.list().size() > kMaxDestinations)
     entries.fail(fmt::format("may have at most {} destinations", kMaxDestinations));
@@ -162,10 +167,8 @@ void read_rtp_destinations(Draft& draft, const Setting& entries, const RtpOutput
     };
     if (delivery != nullptr && std::ranges::any_of(delivery->rtp, is_out_of_step))
       entry["stamp"].fail("must be the same for all streams that share an `sdp`, or they would play apart");
-    if (const auto* const sound = std::get_if<SoundFormat>(&level.format)) {
-      rtp.packet_samples = read_packet_samples(entry["packet_us"], *sound);
-      rtp.channel_order = read_channel_order(entry["channel_order"], *sound);
-    }
+    if (std::holds_alternative<SoundFormat>(level.format))
+      read_sound_packing(entry["packet_us"], entry["channel_order"], rtp);
     const RtpOutput& leg = read_leg(draft, entry, entry, receiver, rtp, output);
     if (!receiver.has_twin()) continue;
     check_legs_differ(entry["twin"], leg,

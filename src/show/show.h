@@ -14,6 +14,7 @@
 
 #include "show/api_config.h"
 #include "show/fallback.h"
+#include "show/hand_off.h"
 #include "show/levels.h"
 #include "show/nmos_config.h"
 #include "show/rtp.h"
@@ -174,6 +175,7 @@ struct Output {
   Fallback fallback;
   std::string first_name;  ///< `name` as it was before any rename.
   bool is_on_air = false;  ///< Viewers see it, so what it shows has tally.
+  std::vector<HandOff> hand_offs;
 
   /// Its picture, its sound levels and then its data, as in Show::output_flows.
   std::vector<Id> flows() const;

@@ -1,0 +1,32 @@
+// An SRT link's far end and options, written as ffmpeg takes them: "srt://203.0.113.7:9000?latency=200000".
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace framelock {
+
+struct SrtUrl {
+  enum class Mode : std::uint8_t { kCaller, kListener, kRendezvous };
+  static constexpr std::string_view kScheme = "srt://";
+
+  std::string host;  ///< A name or an IP address.
+  std::uint16_t port = 0;
+  Mode mode = Mode::kCaller;
+  std::string passphrase;
+  std::string stream_id;
+  std::map<int, std::int64_t> numbers;  ///< By libsrt's option, and in its units.
+  std::vector<std::string> unknown;     ///< The names of options that mean nothing here.
+
+  /// Throws std::invalid_argument. Its cause never quotes the text, which may hold a passphrase.
+  static SrtUrl parse(std::string_view text);
+  /// Likewise.
+  void set_passphrase(std::string text);
+  /// Host and port, which is all that may be logged.
+  std::string place() const;
+};
+
+}  // namespace framelock
