@@ -5,6 +5,7 @@
 import { isStopped, troubleOf } from "./air.js";
 import { AsRun } from "./as-run.js";
 import { byId, make, styled } from "./dom.js";
+import { HAND_OFF_METRICS, showHandOffs } from "./hand-offs.js";
 import { Incidents } from "./incidents.js";
 import { Paths } from "./paths.js";
 import { fillTable } from "./tables.js";
@@ -24,6 +25,10 @@ const ON_AIR_ALARMS = [
   "rtp_out_format",
   "rtp_out_late",
   "rtp_out_refused",
+  "sidecar_down",
+  "hand_off_input",
+  "hand_off_slow",
+  "hand_off_loss",
 ];
 
 /** By the kind that a receiver counts. @type {Record<string, string>} */
@@ -66,7 +71,7 @@ export class Engineer {
     this.#incidents.update();
     /** @type {Status | null} */
     const status = await this.#desk
-      .get(`/v1/status?metric=${METRICS.join("&metric=")}`)
+      .get(`/v1/status?metric=${[...METRICS, ...HAND_OFF_METRICS].join("&metric=")}`)
       .then((response) => response.json())
       .catch(() => null);
     this.#isAsking = false;
@@ -78,6 +83,7 @@ export class Engineer {
     this.#updatedAt = performance.now();
     const lacks = findLacks(status, this.#desk.shownOutputs);
     this.#paths.show(status);
+    showHandOffs(status);
     fillTable("alarms", ["Alarm", "Subject", "Cause", "Raised by"], listAlarms(status));
     fillTable("version", ["Version", "Applied by", "At, UTC", "Nodes"], [describeVersion(status)]);
     fillTable(

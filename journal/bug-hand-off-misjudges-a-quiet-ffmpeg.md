@@ -1,5 +1,7 @@
 # The hand-off misjudges a quiet ffmpeg
 
+Both bugs went with the leg watching, when the hand-off [began to merge the legs](hand-off-as-a-sidecar.md).
+
 **Known** since [the mend for a dead twin's leg](bug-hand-off-dark-when-its-twin-dies.md), and shown on real twins with a real ffmpeg. One that was stopped for 1.5 s was ended, and the far end lost its call.
 
 **Cause.** Missing reports were taken for a dead leg.

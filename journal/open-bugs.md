@@ -41,7 +41,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
 | A first cue long behind a marker | `DataIn.WithNoRoom*` shows that it is counted |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
-| The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
+| A hand-off's level of over 8 channels cannot be joined in mid-call | `HandOff.KnownBug*` |
 
 | lost and late frames | test |
 | --- | --- |

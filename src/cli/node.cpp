@@ -18,6 +18,7 @@
 #include "rtp/egress.h"
 #include "rtp/ingest.h"
 #include "rtp/stills.h"
+#include "sidecar/supervisor.h"
 #include "tally/sender.h"
 #include "venue/venue.h"
 
@@ -115,7 +116,8 @@ Step run_receiver(NodeShow& show, const Platform& /*platform*/, const OpenProces
   rtp::Egress egress(process->service_setup());
   receiver.connect(egress);
   Historian historian(receiver, show.follows_crash(), show.home().folder());
-  return process->run(receiver, &historian, {&egress});
+  sidecar::Supervisor supervisor(process->service_setup());
+  return process->run(receiver, &historian, {&egress, &supervisor});
 }
 
 Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open) {

@@ -1,18 +1,18 @@
-// An SDP file is either refused with an InputError, or makes a command for ffmpeg.
+// An SDP file is either refused with an InputError, or makes a command for ffmpeg and a header to feed it.
 #include <cstdlib>
 
-#include "rtp/hand_off.h"
+#include "hand_off/ffmpeg_command.h"
+#include "hand_off/matroska.h"
 #include "show/input_error.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace framelock;
-  const Address listen{{127, 0, 0, 1}};
   try {
-    for (const rtp::HandOffLeg& leg : rtp::read_hand_off({data, data + size}, listen)) {
-      rtp::hand_off_command(leg, listen, "1M", "far.ts", "preset");
-      for (const auto& track : leg.tracks) {
-        if (SoundFormat::parse(track.format.to_string()) != track.format) std::abort();
-      }
+    const hand_off::Streams streams = hand_off::read_streams({data, data + size}, {{127, 0, 0, 1}});
+    hand_off::ffmpeg_command(streams, "1M", "far.ts");
+    hand_off::matroska_header(streams);
+    for (const auto& sound : streams.sounds) {
+      if (SoundFormat::parse(sound.format.to_string()) != sound.format || sound.legs.empty()) std::abort();
     }
   } catch (const InputError&) {
     return 0;

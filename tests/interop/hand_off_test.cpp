@@ -10,8 +10,6 @@
 #include "interop/patch.h"
 #include "interop/srt_unit.h"
 #include "io/child.h"
-#include "io/udp.h"
-#include "rtp/hand_off.h"
 #include "rtp/sdp.h"
 #include "show/shows.h"
 
@@ -118,6 +116,7 @@ TEST_F(LiveHandOff, EachLayerGoesAsATrackOfItsOwn) {
     const Address to = patch_.port();
     sdp += fmt::format("m=video {} RTP/AVP 26\ni=layer {}\nc=IN IP4 {}\na=rtpmap:26 JPEG/90000\n", to.port,
                        layer, to.ip_string());
+    sdp += fmt::format("a=x-dimensions:{},176\na=framerate:50\n", 160 * layer);
     source += fmt::format(" -map 0:v -s {}x176 -pix_fmt yuvj420p -c:v mjpeg -huffman default -f rtp rtp://{}",
                           160 * layer, to.to_string());
   }
@@ -145,61 +144,22 @@ TEST_F(LiveHandOff, ADecoderThatJoinsLaterGetsEveryChannel) {
             8U * 2 * kSampleRate / 4);
 }
 
-TEST_F(LiveHandOff, WhiteAndBlackOfRgbKeepTheirLevels) {
-  for (const auto& [range, black, white] : {std::tuple("", 16, 235), {"; RANGE=FULL", 0, 255}}) {
-    const auto legs = rtp::read_hand_off(
-        fmt::format("v=0\nm=video 6104 RTP/AVP 96\nc=IN IP4 127.0.0.1\na=rtpmap:96 raw/90000\n"
-                    "a=fmtp:96 sampling=RGB; depth=8; colorimetry=BT709{}\n",
-                    range),
-        {});
-    const auto words = rtp::hand_off_command(legs.at(0), {}, "1M", "far.ts", "preset").words;
-    const auto file = patch_.folder.write(
-        "rgb", std::string(24, static_cast<char>(black)) + std::string(24, static_cast<char>(white)));
-    const std::string planes = output_of(
-        fmt::format("ffmpeg -nostdin -v error -f rawvideo -pix_fmt rgb24 -s 4x4 -i {} -vf '{}' -f rawvideo -",
-                    file.string(), *(std::ranges::find(words, "-vf") + 1)));
-    EXPECT_EQ(static_cast<std::uint8_t>(planes.at(0)), 16) << range;
-    EXPECT_EQ(static_cast<std::uint8_t>(planes.at(15)), 235) << range;
-  }
-}
-
-TEST_F(LiveHandOff, EndsAnFfmpegThatHasLostItsInputAndStillWaitsForACall) {
-  const auto ffmpeg = patch_.folder.write("ffmpeg", "#!/bin/sh\necho progress=end >\"$2\"\nexec sleep 600\n");
+TEST_F(LiveHandOff, EndsIfItsFfmpegHangs) {
+  const auto ffmpeg = patch_.folder.write("ffmpeg", "#!/bin/sh\n[ \"$2\" = -codecs ] || exec sleep 600\n");
   std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
+  const Address to = patch_.port();
   const auto sdp = patch_.folder.write(
-      "out.sdp", "v=0\nm=audio 5004 RTP/AVP 97\nc=IN IP4 127.0.0.1\na=rtpmap:97 L24/48000/2\n");
-  std::vector<std::string> command = srt_unit_command(patch_.port(), sdp, stream_);
+      "out.sdp", fmt::format("v=0\nm=audio {} RTP/AVP 97\nc=IN IP4 {}\na=rtpmap:97 L24/48000/2\n", to.port,
+                             to.ip_string()));
+  const Child receiver(
+      {"sh", "-c",
+       "exec ffmpeg -nostdin -v error -re -f lavfi -i sine=r=48000 -ac 2 -c:a pcm_s24be -f rtp rtp://" +
+           to.to_string() + " >/dev/null"});
+  std::vector<std::string> command = srt_unit_command(to, sdp, stream_);
   command.insert(command.begin(), {"env", "PATH=" + ffmpeg.parent_path().string() + ":/usr/bin:/bin"});
   const auto log = patch_.folder.write("log", "");
   EXPECT_GT(Child(command, log).wait(60s), 0);
-  EXPECT_THAT(output_of("cat " + log.string()), testing::HasSubstr("the streams have stopped"));
-}
-
-TEST_F(LiveHandOff, GoesOverToTheOtherTwinsLegWhenItsOwnStops) {
-  const auto ffmpeg = patch_.folder.write(
-      "ffmpeg", "#!/bin/sh\necho \"$*\"\necho progress=continue >\"$2\"\nexec sleep 600\n");
-  std::filesystem::permissions(ffmpeg, std::filesystem::perms::owner_all);
-  const std::array legs{patch_.port(), patch_.port()};
-  const auto medium = [](const Address& to, std::string_view name) {
-    return fmt::format("m=audio {} RTP/AVP 97\nc=IN IP4 {}\na=rtpmap:97 L24/48000/2\na=mid:{}\n", to.port,
-                       to.ip_string(), name);
-  };
-  const auto sdp =
-      patch_.folder.write("out.sdp", "v=0\n" + medium(legs[0], "primary") + medium(legs[1], "secondary"));
-  std::vector<std::string> command = srt_unit_command(legs[0], sdp, stream_);
-  command.insert(command.begin(), {"env", "PATH=" + ffmpeg.parent_path().string() + ":/usr/bin:/bin"});
-  const auto log = patch_.folder.write("log", "");
-  Child unit(command, log);
-  const UdpSocket twin(Address{}, {});
-  const Buffer packet(12);
-  for (const Address& leg : legs) {
-    EXPECT_TRUE(eventually([&] {
-      twin.send({.peer = leg, .bytes = packet, .packet_bytes = packet.size()});
-      return unit.status() ||
-             read_text_file(log).find(fmt::format("m=audio {} ", leg.port)) != std::string::npos;
-    }));
-    ASSERT_EQ(unit.status(), std::nullopt) << read_text_file(log);
-  }
+  EXPECT_THAT(read_text_file(log), testing::HasSubstr("ffmpeg has hung"));
 }
 
 TEST_F(LiveHandOff, SoDoMoreThanAacHasALayoutFor) {

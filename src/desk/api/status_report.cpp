@@ -47,8 +47,8 @@ Figures figures_of(const Status& status, const MetricNames& wanted) {
 }
 
 bool names_a_part(std::string_view label) {
-  constexpr auto kLabels =
-      std::to_array<std::string_view>({"peer", "venue", "camera", "sound", "production", "output"});
+  constexpr auto kLabels = std::to_array<std::string_view>(
+      {"peer", "venue", "camera", "sound", "production", "output", "sidecar"});
   return std::ranges::count(kLabels, label) > 0;
 }
 

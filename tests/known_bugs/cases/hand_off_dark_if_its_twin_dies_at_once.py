@@ -1,18 +1,12 @@
-"""Twin receivers send an output's two legs to the hand-off's machine. The twin that ffmpeg reads is killed 0.3 s after ffmpeg starts.
+"""Twin receivers send an output's two legs to the hand-off's machine. The first twin is killed 0.3 s after ffmpeg starts.
 
 The far end should have pictures 6 s later. --control kills it after 5 s.
 """
 import time
-from pathlib import Path
 
-from connectors_rig import CONTROL, FarEnd, SRT, hand_off, needs_ffmpeg
+from connectors_rig import CONTROL, FarEnd, SRT, ffmpeg_of, hand_off, needs_ffmpeg
 from rig import Camera, at, camera_keys, expect, finish, output_keys, tai, wait_for
 from twins_rig import HUB, Nodes, PICTURE_LEGS, TWIN, hub_keys, legs, venue_keys, whole_text
-
-
-def children_of(process):
-    return process and Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
-
 
 needs_ffmpeg()
 output = output_keys(rtp=legs(PICTURE_LEGS, sdp="hand-off.sdp"))
@@ -21,11 +15,10 @@ with Nodes(whole_text([venue_keys([camera_keys()])], [hub_keys(twins=True)], [ou
     time.sleep(3)
     with (FarEnd(f"srt://{at(SRT)}?mode=listener&latency=200000") as taker,
           hand_off(show, f"srt://{at(SRT)}?latency=200000") as unit):
-        ffmpeg = wait_for(lambda: children_of(unit.process), 10)[0]
+        wait_for(lambda: ffmpeg_of(unit), 10)
         time.sleep(5 if CONTROL else 0.3)
-        reads_the_first = f"m=video {PICTURE_LEGS[0]} " in Path(f"/proc/{ffmpeg}/cmdline").read_text()
         killed = tai()
-        show.end("h/receiver" if reads_the_first else TWIN)
+        show.end("h/receiver")
         time.sleep(9)
         counts = taker.per_second(0, killed + 6, killed + 8)
         expect("the far end has pictures again", counts, min(counts) > 10)

@@ -6,9 +6,8 @@ import os
 import signal
 import time
 from contextlib import suppress
-from pathlib import Path
 
-from connectors_rig import CONTROL, FarEnd, SRT, hand_off, needs_ffmpeg
+from connectors_rig import CONTROL, FarEnd, SRT, ffmpeg_of, hand_off, needs_ffmpeg
 from rig import Camera, at, camera_keys, expect, finish, give_up, output_keys, tai, wait_for
 from twins_rig import HUB, Nodes, PICTURE_LEGS, TWIN, hub_keys, legs, venue_keys, whole_text
 
@@ -24,7 +23,7 @@ with Nodes(whole_text([venue_keys([camera_keys()])], [hub_keys(twins=True)], [ou
         show.start(TWIN)
         time.sleep(4)
         calls = taker.starts
-        ffmpeg = int(Path(f"/proc/{unit.process.pid}/task/{unit.process.pid}/children").read_text().split()[0])
+        ffmpeg = ffmpeg_of(unit)
         if not CONTROL:
             os.kill(ffmpeg, signal.SIGSTOP)
             time.sleep(1.5)

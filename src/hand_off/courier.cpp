@@ -1,0 +1,143 @@
+#include "hand_off/courier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "hand_off/encoder.h"
+#include "hand_off/ffmpeg_command.h"
+#include "hand_off/tr07.h"
+#include "show/private_file.h"
+
+namespace framelock::hand_off {
+namespace {
+
+using sidecar::SrtCall;
+
+constexpr Duration kBetweenCalls = 500ms;
+/// What is skipped before ffmpeg has taken this many is the time that it needs to start.
+constexpr FrameNumber kFramesOfStart = 25;
+constexpr std::size_t kBurstBytes = 32 * TransportStream::kPacketsTogether * TransportStream::kPacketBytes;
+
+}  // namespace
+
+Courier::Courier(Streams streams, Order order)
+    : streams_(std::move(streams)), order_(std::move(order)), thread_(std::bind_front(&Courier::run, this)) {}
+
+void Courier::post(Frame frame) {
+  const std::scoped_lock lock(mutex_);
+  ++readings_.frames;
+  if (!taken_) return;
+  if (std::ssize(queue_) > streams_.rate.frames_in(kLongestQueue)) {
+    queue_.pop_front();
+    readings_.skipped_frames += *taken_ >= kFramesOfStart ? 1 : 0;
+  }
+  queue_.push_back(std::move(frame));
+  posted_.notify_one();
+}
+
+Readings Courier::readings() const {
+  const std::scoped_lock lock(mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+  return readings_;
+}
+
+void Courier::run(const std::stop_token& stop) try {
+  order_.is_untouched ? Tr07Muxer::check(streams_) : check_encodable(streams_, list_codecs());
+  if (!order_.srt) return send_encoded(nullptr, stop);
+  while (!stop.stop_requested()) {
+    if (const auto call = find_taker(stop)) {
+      spdlog::info("sending to {}", call->peer());
+      order_.is_untouched ? send_untouched(*call, stop) : send_encoded(call.get(), stop);
+      say(fmt::format("the call with {} has ended", call->peer()));
+    }
+    std::unique_lock lock(mutex_);
+    posted_.wait_for(lock, stop, kBetweenCalls, [] { return false; });
+  }
+} catch (const std::exception&) {
+  const std::scoped_lock lock(mutex_);
+  failure_ = std::current_exception();
+}
+
+std::unique_ptr<SrtCall> Courier::find_taker(const std::stop_token& stop) try {
+  SrtUrl url = order_.srt.value();
+  if (!order_.passphrase_file.empty()) {
+    const std::string text = read_private_file(order_.passphrase_file);
+    url.set_passphrase(text.substr(0, text.find_first_of("\r\n")));
+  }
+  if (url.mode == SrtUrl::Mode::kListener)
+    say(fmt::format("nobody {}calls {}", url.passphrase.empty() ? "" : "with its passphrase ", url.place()));
+  return std::make_unique<SrtCall>(url, stop);
+} catch (const std::exception& error) {
+  say(error.what());
+  return nullptr;
+}
+
+/// Each frame is spread over most of its period, since a line that carries the mean rate may not take a
+/// burst.
+void Courier::send_untouched(const SrtCall& call, const std::stop_token& stop) {
+  Tr07Muxer muxer(streams_);
+  const Duration span = streams_.rate.period() * 9 / 10;
+  for_each_frame(&call, stop, [&](const Frame& frame, bool is_behind) {
+    const auto start = std::chrono::steady_clock::now();
+    const Buffer stream = muxer.write(frame);
+    for (std::size_t sent = 0; sent < stream.size(); sent += kBurstBytes) {
+      const double part = static_cast<double>(sent) / static_cast<double>(stream.size());
+      std::this_thread::sleep_until(start + scaled(span, is_behind ? part / 2 : part));
+      send(call, Bytes(stream).subspan(sent, std::min(kBurstBytes, stream.size() - sent)));
+    }
+  });
+}
+
+void Courier::send_encoded(const SrtCall* call, const std::stop_token& stop) {
+  Encoder encoder(streams_, order_.video_rate, call != nullptr ? Encoder::kToSink : order_.other_url,
+                  [&](Bytes stream) {
+                    if (call != nullptr) send(*call, stream);
+                  });
+  for_each_frame(call, stop, [&](const Frame& frame, bool /*is_behind*/) { encoder.add(frame, stop); });
+}
+
+void Courier::for_each_frame(const SrtCall* call, const std::stop_token& stop,
+                             const std::function<void(const Frame&, bool)>& take) {
+  std::unique_lock lock(mutex_);
+  readings_.why_no_taker.clear();
+  taken_ = 0;
+  for (SrtCall::Counts before; !stop.stop_requested();) {
+    if (call != nullptr) {
+      const SrtCall::Counts counts = call->counts();
+      if (!call->is_up()) break;
+      readings_.link.sent_bytes += counts.sent_bytes - before.sent_bytes;
+      readings_.link.resent_packets += counts.resent_packets - before.resent_packets;
+      readings_.link.dropped_packets += counts.dropped_packets - before.dropped_packets;
+      readings_.link.round_trip = counts.round_trip;
+      before = counts;
+    }
+    if (!posted_.wait_for(lock, stop, 100ms, [&] { return !queue_.empty(); })) continue;
+    const Frame frame = std::move(queue_.front());
+    queue_.pop_front();
+    ++*taken_;
+    const bool is_behind = !queue_.empty();
+    lock.unlock();
+    take(frame, is_behind);
+    lock.lock();
+  }
+  taken_.reset();
+  queue_.clear();
+}
+
+void Courier::send(const SrtCall& call, Bytes stream) {
+  const std::size_t whole =
+      call.packet_bytes() / TransportStream::kPacketBytes * TransportStream::kPacketBytes;
+  const std::size_t most = whole > 0 ? whole : call.packet_bytes();
+  for (std::size_t sent = 0; sent < stream.size(); sent += most) {
+    if (call.send(stream.subspan(sent, std::min(most, stream.size() - sent)))) continue;
+    if (!call.is_up()) return;
+    const std::scoped_lock lock(mutex_);
+    ++readings_.link.dropped_packets;
+  }
+}
+
+void Courier::say(std::string why_no_taker) {
+  const std::scoped_lock lock(mutex_);
+  readings_.why_no_taker = std::move(why_no_taker);
+}
+
+}  // namespace framelock::hand_off

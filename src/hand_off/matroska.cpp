@@ -1,0 +1,145 @@
+#include "hand_off/matroska.h"
+
+#include <bit>
+
+#include "hand_off/planes.h"
+#include "rtp/jpeg_xs_picture.h"
+
+namespace framelock::hand_off {
+namespace {
+
+using rtp::append;
+
+enum class Tag : std::uint32_t {
+  kEbml = 0x1a45dfa3,
+  kDocType = 0x4282,
+  kSegment = 0x18538067,
+  kInfo = 0x1549a966,
+  kTimestampScale = 0x2ad7b1,
+  kTracks = 0x1654ae6b,
+  kTrackEntry = 0xae,
+  kTrackNumber = 0xd7,
+  kTrackType = 0x83,
+  kDefaultDuration = 0x23e383,
+  kCodecId = 0x86,
+  kVideo = 0xe0,
+  kPixelWidth = 0xb0,
+  kPixelHeight = 0xba,
+  kUncompressedFourCc = 0x2eb524,
+  kAudio = 0xe1,
+  kSamplingFrequency = 0xb5,
+  kChannels = 0x9f,
+  kBitDepth = 0x6264,
+  kCluster = 0x1f43b675,
+  kTimestamp = 0xe7,
+  kSimpleBlock = 0xa3,
+};
+using enum Tag;
+
+/// A length of eight bytes has this mark, and one whose other bits are all set is unknown.
+constexpr std::uint64_t kLongLength = std::uint64_t{1} << 56;
+
+/// Returns where the element's content begins. Its length is unknown so far.
+std::size_t open(Buffer& out, Tag tag) {
+  const auto id = static_cast<std::uint32_t>(tag);
+  for (int shift = 24; shift >= 0; shift -= 8) {
+    if (id >> shift != 0) rtp::append_number<1>(out, id >> shift);
+  }
+  out.insert(out.end(), {1, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff});
+  return out.size();
+}
+
+void add(Buffer& out, Tag tag, const auto& add_content) {
+  const std::size_t start = open(out, tag);
+  add_content();
+  boost::endian::store_big_u64(&out[start - 8], kLongLength | (out.size() - start));
+}
+
+void add_text(Buffer& out, Tag tag, std::string_view text) {
+  add(out, tag, [&] { out.insert(out.end(), text.begin(), text.end()); });
+}
+
+void add_number(Buffer& out, Tag tag, std::uint64_t number) {
+  add(out, tag, [&] {
+    rtp::append_number<4>(out, number >> 32);
+    rtp::append_number<4>(out, number);
+  });
+}
+
+void add_picture_track(Buffer& out, const VideoFormat& format, Rate rate) {
+  const bool is_raw = format.encoding == Encoding::kRaw;
+  add_number(out, kTrackType, 1);
+  add_number(out, kDefaultDuration, rate.period().count() / format.fields());
+  add_text(out, kCodecId,
+           is_raw                               ? "V_UNCOMPRESSED"
+           : format.encoding == Encoding::kJpeg ? "V_MJPEG"
+                                                : "V_JPEGXS");
+  add(out, kVideo, [&] {
+    add_number(out, kPixelWidth, format.width);
+    add_number(out, kPixelHeight, format.field().height);
+    if (is_raw) add_text(out, kUncompressedFourCc, planes_code(format));
+  });
+}
+
+void add_sound_track(Buffer& out, SoundFormat format) {
+  add_number(out, kTrackType, 2);
+  add_text(out, kCodecId, "A_PCM/INT/BIG");
+  add(out, kAudio, [&] {
+    add_number(out, kSamplingFrequency, std::bit_cast<std::uint64_t>(double{kSampleRate}));
+    add_number(out, kChannels, format.channels);
+    add_number(out, kBitDepth, 8 * format.word_bytes());
+  });
+}
+
+/// Each block has a cluster to itself, since its own time has only 16 bits.
+void add_block(Buffer& out, int track, Ticks time, const auto& add_content) {
+  constexpr std::uint8_t kKeyFrame = 0x80;
+  add(out, kCluster, [&] {
+    add_number(out, kTimestamp, time * 1000 / (kTicksPerSecond / 1000));
+    add(out, kSimpleBlock, [&] {
+      out.insert(out.end(), {static_cast<std::uint8_t>(0x80 | track), 0, 0, kKeyFrame});
+      add_content();
+    });
+  });
+}
+
+}  // namespace
+
+Buffer matroska_header(const Streams& streams) {
+  Buffer out;
+  add(out, kEbml, [&] { add_text(out, kDocType, "matroska"); });
+  open(out, kSegment);
+  add(out, kInfo, [&] { add_number(out, kTimestampScale, 1us / 1ns); });
+  int track = 0;
+  const auto add_track = [&](const auto& add_rest) {
+    add(out, kTrackEntry, [&] {
+      add_number(out, kTrackNumber, ++track);
+      add_rest();
+    });
+  };
+  add(out, kTracks, [&] {
+    for (const Streams::Layer& layer : streams.layers)
+      add_track([&] { add_picture_track(out, layer.format, streams.rate); });
+    for (const Streams::Sound& sound : streams.sounds) add_track([&] { add_sound_track(out, sound.format); });
+  });
+  return out;
+}
+
+void write_matroska(const Streams& streams, const Frame& frame, Buffer& bytes) {
+  bytes.clear();
+  int track = 0;
+  for (const auto& picture : frame.layers) {
+    const VideoFormat& format = streams.layers.at(track++).format;
+    for (Ticks time = frame.time; const Buffer& field : *picture) {
+      add_block(bytes, track, time, [&] {
+        if (format.encoding == Encoding::kRaw) return append_planes(format.field(), field, bytes);
+        append(bytes, Bytes(field).subspan(streams.is_jpeg_xs() ? rtp::jpeg_xs::box_bytes(field) : 0));
+      });
+      time += period_of(streams.rate) / 2;
+    }
+  }
+  for (const Buffer& sound : frame.sounds)
+    add_block(bytes, ++track, frame.sound_time, [&] { append(bytes, sound); });
+}
+
+}  // namespace framelock::hand_off

@@ -1,0 +1,142 @@
+#include "sidecar/srt_call.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <srt/srt.h>
+
+#include <memory>
+#include <thread>
+
+#include "io/udp.h"
+
+namespace framelock::sidecar {
+namespace {
+
+constexpr Duration kLookEvery = 10ms;
+/// Over 4 s at 300 Mbit/s, where libsrt's own default holds 0.3 s. Memory is taken only as it is needed.
+constexpr int kMostUnconfirmedPackets = 1 << 17;
+constexpr int kKernelBufferBytes = 4 << 20;
+
+void check(int result, const std::string& what) {
+  if (result != SRT_ERROR) return;
+  int system_error = 0;
+  const int error = srt_getlasterror(&system_error);
+  throw std::runtime_error(
+      fmt::format("{} ({})", what,
+                  system_error > 0 ? std::generic_category().message(system_error) : srt_strerror(error, 0)));
+}
+
+template <class Value>
+void set(SRTSOCKET socket, SRT_SOCKOPT option, const Value& value) {
+  if constexpr (std::is_same_v<Value, std::string>) {
+    check(srt_setsockflag(socket, option, value.data(), static_cast<int>(value.size())),
+          "SRT refuses an option");
+  } else {
+    check(srt_setsockflag(socket, option, &value, sizeof value),
+          fmt::format("SRT refuses the option whose value is {}", value));
+  }
+}
+
+void set_options(SRTSOCKET socket, const SrtUrl& url) {
+  set(socket, SRTO_RCVSYN, false);
+  set(socket, SRTO_SNDSYN, false);
+  set(socket, SRTO_FC, kMostUnconfirmedPackets);
+  set(socket, SRTO_SNDBUF, kMostUnconfirmedPackets * SRT_LIVE_MAX_PLSIZE);
+  set(socket, SRTO_UDP_SNDBUF, kKernelBufferBytes);
+  if (!url.passphrase.empty()) set(socket, SRTO_PASSPHRASE, url.passphrase);
+  if (!url.stream_id.empty()) set(socket, SRTO_STREAMID, url.stream_id);
+  for (const auto& [number, value] : url.numbers) {
+    const auto option = static_cast<SRT_SOCKOPT>(number);
+    if (value < 0 && option != SRTO_SNDDROPDELAY) continue;  // ffmpeg's way to ask for the default.
+    option == SRTO_MAXBW || option == SRTO_INPUTBW
+        ? set(socket, option, value)
+        : set(socket, option, static_cast<int>(std::clamp<std::int64_t>(value, -1, INT32_MAX)));
+  }
+}
+
+using Addresses = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+Addresses look_up(const SrtUrl& url) {
+  const addrinfo wanted{.ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(url.host.c_str(), std::to_string(url.port).c_str(), &wanted, &found))
+    throw std::runtime_error(fmt::format("cannot find {} ({})", url.host, gai_strerror(error)));
+  return {found, freeaddrinfo};
+}
+
+void rest(const std::stop_token& stop) {
+  if (stop.stop_requested()) throw std::runtime_error("it was told to stop");
+  std::this_thread::sleep_for(kLookEvery);
+}
+
+void call(SRTSOCKET socket, const SrtUrl& url, const addrinfo& far, const std::stop_token& stop) {
+  const auto length = static_cast<int>(far.ai_addrlen);
+  if (url.mode == SrtUrl::Mode::kRendezvous) {
+    const sockaddr_storage own = to_sockaddr({.port = url.port, .v6 = far.ai_family == AF_INET6});
+    set(socket, SRTO_RENDEZVOUS, true);
+    check(srt_bind(socket, reinterpret_cast<const sockaddr*>(&own), length),
+          fmt::format("cannot use port {}", url.port));
+  }
+  check(srt_connect(socket, far.ai_addr, length), "cannot call " + url.place());
+  while (srt_getsockstate(socket) == SRTS_CONNECTING) rest(stop);
+  if (srt_getsockstate(socket) == SRTS_CONNECTED) return;
+  const int reason = srt_getrejectreason(socket);
+  throw std::runtime_error(
+      reason == SRT_REJ_TIMEOUT ? url.place() + " does not answer"
+      : reason == SRT_REJ_BADSECRET || reason == SRT_REJ_UNSECURE
+          ? url.place() + " does not have the same passphrase"
+          : fmt::format("{} refuses the call ({})", url.place(), srt_rejectreason_str(reason)));
+}
+
+}  // namespace
+
+SrtLibrary::SrtLibrary() {
+  srt_setloghandler(nullptr, [](void*, int, const char*, int, const char*, const char*) {});
+  check(srt_startup(), "cannot start SRT");
+}
+
+SrtLibrary::~SrtLibrary() { srt_cleanup(); }
+
+SrtCall::Socket::~Socket() {
+  if (id != SRT_INVALID_SOCK) srt_close(id);
+}
+
+SrtCall::SrtCall(const SrtUrl& url, const std::stop_token& stop) : peer_(url.place()) {
+  const Addresses address = look_up(url);
+  check(socket_.id = srt_create_socket(), "cannot make an SRT socket");
+  set_options(socket_.id, url);
+  if (address->ai_family == AF_INET6) set(socket_.id, SRTO_IPV6ONLY, 0);
+  if (url.mode == SrtUrl::Mode::kListener) {
+    Socket listener;
+    std::swap(listener.id, socket_.id);
+    check(srt_bind(listener.id, address->ai_addr, static_cast<int>(address->ai_addrlen)),
+          "cannot listen on " + peer_);
+    check(srt_listen(listener.id, 1), "cannot listen on " + peer_);
+    sockaddr_storage caller{};
+    int length = sizeof caller;
+    while ((socket_.id = srt_accept(listener.id, reinterpret_cast<sockaddr*>(&caller), &length)) ==
+           SRT_INVALID_SOCK)
+      rest(stop);
+    peer_ = from_sockaddr(caller).to_string();
+  } else {
+    call(socket_.id, url, *address, stop);
+  }
+  const auto size = url.numbers.find(SRTO_PAYLOADSIZE);
+  packet_bytes_ = size != url.numbers.end() && size->second > 0 ? size->second : SRT_LIVE_DEF_PLSIZE;
+}
+
+bool SrtCall::is_up() const { return srt_getsockstate(socket_.id) == SRTS_CONNECTED; }
+
+bool SrtCall::send(Bytes packet) const {
+  return srt_send(socket_.id, reinterpret_cast<const char*>(packet.data()), static_cast<int>(packet.size())) >
+         0;
+}
+
+SrtCall::Counts SrtCall::counts() const {
+  SRT_TRACEBSTATS all{};
+  srt_bstats(socket_.id, &all, 0);
+  return {static_cast<std::int64_t>(all.byteSentTotal), all.pktRetransTotal, all.pktSndDropTotal,
+          std::chrono::duration_cast<Duration>(all.msRTT * 1ms)};
+}
+
+}  // namespace framelock::sidecar

@@ -1,0 +1,49 @@
+#include "sidecar/supervisor.h"
+
+#include "sidecar/jobs.h"
+#include "sidecar/process.h"
+
+namespace framelock::sidecar {
+namespace {
+
+class Keeper final : public rtp::ServiceLoop {
+ public:
+  using ServiceLoop::ServiceLoop;
+
+ private:
+  void on_show() override {
+    jobs_ = jobs_of(show(), self());
+    auto old = std::exchange(processes_, {});
+    for (const Job& job : jobs_) {
+      std::unique_ptr<Process>& kept = old[job.command];
+      processes_[job.command] = kept ? std::move(kept) : std::make_unique<Process>(job.command);
+    }
+    for (auto& [command, process] : old) {
+      if (process) retiring_.push_back(std::move(process));
+    }
+  }
+
+  MonoTime on_poll(MonoTime /*now*/) override { return kNever; }
+
+  void on_status(MonoTime now, Status& status) override {
+    std::erase_if(retiring_, [&](const auto& process) { return process->retire(now); });
+    for (const Job& job : jobs_) {
+      Process& process = *processes_.at(job.command);
+      // A new one may need the ports of one that has yet to end.
+      if (process.has_begun() || retiring_.empty()) process.poll(now, job.name, status);
+    }
+  }
+
+  std::vector<Job> jobs_;
+  std::map<std::vector<std::string>, std::unique_ptr<Process>> processes_;  ///< By command.
+  std::vector<std::unique_ptr<Process>> retiring_;
+};
+
+}  // namespace
+
+Supervisor::Supervisor(const rtp::Setup& setup)
+    : Service(setup, [](const Show& /*show*/, Id /*node*/) { return std::vector<Load>{}; }) {
+  start<Keeper>("supervisor", rtp::Priority::kBackground, 1, setup);
+}
+
+}  // namespace framelock::sidecar
