@@ -21,6 +21,7 @@ const ON_AIR_ALARMS = [
   "fallback_dead",
   "sound_missing",
   "sound_format",
+  "channels_missing",
   "camera_removed",
   "rtp_out_format",
   "rtp_out_late",

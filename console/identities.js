@@ -14,7 +14,8 @@ export class Identities {
   /** @param {Show} [show] */
   constructor(show) {
     const outputs = show?.productions.flatMap(({ outputs }) => outputs) ?? [];
-    const all = [...(show?.cameras ?? []), ...(show?.sounds ?? []), ...outputs];
+    const shuffles = outputs.flatMap(({ sound }) => sound.flatMap(({ shuffles }) => shuffles ?? []));
+    const all = [...(show?.cameras ?? []), ...(show?.sounds ?? []), ...shuffles, ...outputs];
     this.#ids = new Map(all.map(({ name, id }) => [name, id]));
     this.#names = new Map(all.map(({ name, id }) => [id, name]));
   }

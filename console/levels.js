@@ -52,17 +52,24 @@ export class Levels {
   }
 }
 
+/** @param {{format: string, least_channels?: number}} level @param {string} format A sound's. */
+function fits(level, format) {
+  if (!level.least_channels) return format === level.format;
+  const [encoding, , channels] = format.split("/");
+  return (encoding === "L16" || level.format.startsWith(encoding)) && Number(channels) >= level.least_channels;
+}
+
 /** @param {Desk} desk @param {Switcher} switcher @param {string} output @param {number} level */
 function chooseSound(desk, switcher, output, level) {
   const { production } = switcher;
   const levels = production?.outputs.find(({ name }) => name === output)?.sound ?? [];
   const fitting = (desk.show?.sounds ?? []).filter(
-    ({ venue, format }) => format === levels[level]?.format && production?.venues.includes(venue),
+    ({ venue, format }) => levels[level] && fits(levels[level], format) && production?.venues.includes(venue),
   );
   const present = switcher.output?.sound?.[level];
   setText("sound-title", `Cut sound ${level + 1} of ${output} to`);
   byId("sounds").replaceChildren(
-    ...["follow", ...fitting.map(({ name }) => name)].map((value) =>
+    ...["follow", ...[...(levels[level]?.shuffles ?? []), ...fitting].map(({ name }) => name)].map((value) =>
       make(
         "button",
         { value, ariaPressed: String(value === present) },

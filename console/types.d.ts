@@ -23,7 +23,7 @@ export interface Production {
   usual_lead_ms: number;
   venues: string[];
   salvos: Salvo[];
-  outputs: { name: string; id: string; layers: number; sound: { format: string }[]; playout_ms: Record<string, number> }[];
+  outputs: { name: string; id: string; layers: number; sound: { format: string; least_channels?: number; shuffles?: { name: string; id: string }[] }[]; playout_ms: Record<string, number> }[];
 }
 
 export interface Moment {

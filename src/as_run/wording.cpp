@@ -2,6 +2,7 @@
 
 #include "schedule/sound_levels.h"
 #include "wire/codec.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 constexpr std::size_t kMaxShows = 4;
 
 bool has_thing(const Show& show, Id id) {
-  return show.flows.contains(id) || show.stills.contains(id) || show.outputs.contains(id);
+  return show.flows.contains(id) || show.stills.contains(id) || show.outputs.contains(id) || show.shuffles.contains(id);
 }
 
 template <class T>
@@ -18,8 +19,8 @@ std::uint64_t hash_of(const T& value, std::uint64_t seed) {
   return XXH64(bytes.data(), bytes.size(), seed);
 }
 
-/// All that `sound_on` reads of an output.
-std::uint64_t digest_of_levels(const Output& output) {
+/// All that `sound_on` and `picks_on` read of an output.
+std::uint64_t digest_of_levels(const Show& show, const Output& output) {
   struct Rule {
     Follow follow;
     std::size_t layer;
@@ -29,7 +30,11 @@ std::uint64_t digest_of_levels(const Output& output) {
   std::vector<Rule> rules;
   for (const SoundLevel& level : output.sound)
     rules.push_back({level.follow, level.layer, level.initial, level.mixes});
-  return hash_of(rules, 0);
+  std::uint64_t digest = hash_of(rules, 0);
+  for (const SoundLevel& level : output.sound) {
+    for (const Shuffle* shuffle : shuffles_for(show, output, level)) digest = hash_of(shuffle->channels, digest);
+  }
+  return digest;
 }
 
 /// All that it reads of a camera.
@@ -97,6 +102,10 @@ AsRun Wording::word(const Production& production, const NumberedRow& numbered) c
   for (; output != nullptr && row.sound_levels < output->sound.size(); ++row.sound_levels) {
     const Id sound = sound_on(show, *output, numbered.sources, row.sound_levels);
     row.sources.push_back(sound != Id{} ? named(sound) : NameOfTheDay{sound, std::string(kSilenceName)});
+    if (const auto picks = picks_on(show, *output, numbered.sources, row.sound_levels); !picks.empty()) {
+      if (sound == Id{}) row.sources.back() = named(output->sound[row.sound_levels].shuffle);
+      row.sources.back().name += " [" + describe_picks(show, picks) + "]";
+    }
   }
   // An output that leaves the show file off air stays in the schedule until the routers have started.
   if (output == nullptr && (row.is_notice() || row.is_off_air)) row.cause = RowCause::kBlank;
@@ -109,12 +118,12 @@ std::map<Id, SoundRules> Wording::sounds_of(const Production& production, const 
   const std::uint64_t cameras = digest_of_cameras(show);
   for (const Id id : production.outputs) {
     const Output& output = show.outputs.at(id);
-    const std::uint64_t levels = digest_of_levels(output);
+    const std::uint64_t levels = digest_of_levels(show, output);
     SoundRules& sound = sounds[id] = {follows_cameras(output) ? hash_of(cameras, levels) : levels};
     const LoggedOutput* logged = lookup(log.outputs, id);
     const Show* before = logged != nullptr ? file_with(logged->file) : nullptr;
     const Output* was = before != nullptr ? lookup(before->outputs, id) : nullptr;
-    if (was != nullptr && digest_of_levels(*was) == levels && do_cameras_keep_their_sounds(*before, show))
+    if (was != nullptr && digest_of_levels(*before, *was) == levels && do_cameras_keep_their_sounds(*before, show))
       sound.are_as_in_file = before->digest;
   }
   return sounds;

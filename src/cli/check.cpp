@@ -119,6 +119,9 @@ void check_removals(const Show& running, const Show& next, const DeskClient& des
   std::map<std::string, Id> sources;
   for (const auto& [id, camera] : running.cameras) sources[camera.name] = id;
   for (const auto& [id, sound] : running.sounds) sources[sound.name] = id;
+  for (const auto& [id, shuffle] : running.shuffles) {
+    if (!shuffle.is_of_a_level) sources[shuffle.name] = id;
+  }
   for (const auto& [id, still] : running.stills) sources[still.name] = id;
   for (nlohmann::json& shown : outputs_on_air(running, desk, findings)) {
     const Output* output = lookup_named(running.outputs, shown["name"].get<std::string>());

@@ -173,6 +173,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Look at the network between the replicas and that receiver."},
     {"sound_format", kSilence, kProduct, kOnAir, "A sound of another format is on {}",
      "Give the two the same `format`, or break the level away to another sound.", "silence"},
+    {"channels_missing", kSilence, kProduct, kOnAir, "Silent channels on {}",
+     "Mend the sound that the cause names, or cut the level to another shuffle.", "silence"},
     {"sound_missing", kSilence, kProduct, kOnAir, "Silence on {}",
      "Check the sound's source and its venue's paths, or break the level away to another sound.", "silence"},
     {"", kSetup, kWitness, kNotice, "An alarm at {}", "Look it up in the manual of that node's release."},

@@ -4,6 +4,7 @@
 // `first_sample(rate, frame)` since the epoch, laid out as in RTP. The header lets a receiver tell a cut from
 // a run of one source, and say what it found when that is the wrong format. At a cut in a cascade,
 // the outgoing sound's Id and the samples of its fade come between the header and the samples.
+// A sound that was shuffled on its way says after its header where each channel is from.
 //
 // Data: the frame's RFC 8331 payloads, one after another. Each begins with its 8-byte payload header, which
 // gives its length.
@@ -13,6 +14,7 @@
 #include <array>
 #include <optional>
 
+#include "show/shuffle.h"
 #include "show/sound_format.h"
 #include "wire/bytes.h"
 #include "wire/id.h"
@@ -35,6 +37,12 @@ struct SoundFrame {
   Bytes samples;
   Id outgoing{};           ///< The sound that a cut upstream has left, if any,
   Bytes outgoing_samples;  ///< and how it would have begun this frame.
+  /// Both are empty, unless either sound is a shuffle. Then both have an entry for each channel.
+  std::vector<ChannelPick> picks, outgoing_picks;
+
+  /// Where a channel is from.
+  ChannelPick pick(int channel) const;
+  ChannelPick outgoing_pick(int channel) const;
 };
 
 /// The bytes to give `Intake::deliver`.

@@ -12,6 +12,7 @@
 #include "show/crossing.h"
 #include "show/load.h"
 #include "show/placement.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -75,6 +76,9 @@ void add_followers(const Show& show, const Production& production, Demand& deman
   if (std::ranges::all_of(production.outputs, [&](Id id) { return show.outputs.at(id).flows().size() == 1; }))
     return;
   const Followers followers(show, production);
+  for (const auto& [id, shuffle] : show.shuffles) {
+    if (shuffle.production == production.id) demand.sounds.merge(sounds_in(shuffle.channels));
+  }
   for (const Id venue : production.venues) {
     for (const Id camera : show.sites.at(venue).cameras) {
       for (const Id flow : followers.of(camera)) {
@@ -188,7 +192,7 @@ class TrafficCount {
     const auto paths = static_cast<Path>(live_paths_.size());
     const auto layers = static_cast<double>(output.initial.size());
     double copy_mbps = layers * cost_.mbps(picture_mbps / layers, paths, 1);
-    for (const SoundLevel& level : output.sound) copy_mbps += cost_.mbps(level.format.mbps(), paths, 1);
+    for (const SoundLevel& level : output.sound) copy_mbps += cost_.mbps(level_mbps(show_, output, level), paths, 1);
     for (const Id replica : output.replicas) {
       for (const Delivery& delivery : output.deliveries) {
         const Id from = show_.nodes.at(replica).site;

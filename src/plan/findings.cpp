@@ -11,6 +11,7 @@
 #include "plan/clashes.h"
 #include "schedule/sound_levels.h"
 #include "show/address_kind.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -51,6 +52,7 @@ void examine_sound(const Show& show, const Output& output, Findings& findings) {
   constexpr int kMostNamed = 8;
   for (std::size_t index = 0; index < output.sound.size(); ++index) {
     const SoundLevel& level = output.sound[index];
+    if (level.follow == Follow::kNothing) continue;
     std::set<std::string> unfit;
     std::set<std::string> missing;
     for (const Id venue : show.productions.at(output.production).venues) {
@@ -61,7 +63,7 @@ void examine_sound(const Show& show, const Output& output, Findings& findings) {
             lookup(show.sounds, sound_on(show, output, Sources(output.initial.size(), id), index));
         if (sound == nullptr) {
           missing.insert(missing_sound(show, level, camera));
-        } else if (sound->format != level.format) {
+        } else if (why_unfit(show, level, *sound)) {
           unfit.insert(fmt::format("{}, which is {}", sound->name, sound->format.to_string()));
         }
       }

@@ -7,6 +7,7 @@
 #include "media/route.h"
 #include "plan/ports.h"
 #include "show/load.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -57,7 +58,7 @@ class WorkCount {
   /// Both replicas send, as they do when anything has failed.
   void add_output(const Output& output, double picture_mbps) {
     double mbps = picture_mbps;
-    for (const SoundLevel& level : output.sound) mbps += level.format.mbps();
+    for (const SoundLevel& level : output.sound) mbps += level_mbps(show_, output, level);
     for (const Id replica : output.replicas) {
       work_[replica].held_mbps += mbps;
       add_fetch(replica, headers_ * mbps);

@@ -4,6 +4,7 @@
 
 #include "link/beat.h"
 #include "show/load.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -43,7 +44,7 @@ double expected_bytes(const Show& show, Id receiver) {
     for (const Id camera : output.initial)
       bytes += bytes_in(pooled_mbps(show, show.cameras.at(camera).mbps), held + 2 * show.rate.period());
     for (const SoundLevel& level : output.sound)
-      bytes += bytes_in(pooled_mbps(show, level.format.mbps()), held);
+      bytes += bytes_in(pooled_mbps(show, level_mbps(show, output, level)), held);
   }
   return bytes;
 }
@@ -139,6 +140,10 @@ void Receiver::count_handed(MonoTime now) {
       counts->unfit = handed.unfit;
       counts->unfit_until = now + kAlarmHold;
     }
+    if (!handed.lacking_channels.empty()) {
+      counts->lacking_channels = handed.lacking_channels;
+      counts->lacking_until = now + kAlarmHold;
+    }
     // Repeats are expected while a show starts, but not for long.
     const bool is_starting = counts->frames.front() == 0 &&
                              std::cmp_less(std::reduce(counts->frames.begin(), counts->frames.end()),
@@ -193,6 +198,8 @@ void Receiver::report_level(MonoTime now, Id id, const Counts& counts, Status& s
   add("wrong_format", counts.unfit_frames);
   if (now < counts.unfit_until)
     status.alarm("sound_format", show().name_of(id), "Silence is on air: " + counts.unfit + ".");
+  if (now < counts.lacking_until)
+    status.alarm("channels_missing", show().name_of(id), "Silence is on air in place of " + counts.lacking_channels + ".");
   const char* cause = kWordings.at(static_cast<std::size_t>(counts.last_trouble)).silence;
   if (now >= counts.trouble_until || cause == nullptr) return;
   if (show().is_at_venue(self().id)) return status.alarm("return_gaps", show().name_of(id), cause);

@@ -29,6 +29,8 @@ class Receiver final : public Node {
     std::uint64_t unfit_frames = 0;
     std::string unfit;
     MonoTime unfit_until;
+    std::string lacking_channels;
+    MonoTime lacking_until;
   };
 
   void on_show(MonoTime now) override;

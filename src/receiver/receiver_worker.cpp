@@ -4,8 +4,10 @@
 
 #include "link/beat.h"
 #include "media/keepalive.h"
+#include "media/sound_bundle.h"
 #include "receiver/sound_taps.h"
 #include "show/placement.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -276,8 +278,7 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
 
 /// It is not faded, since two receivers that have lost different frames would fade differently.
 GrainPtr ReceiverWorker::cascade_grain(const Feed& feed) const {
-  const bool is_cut_in_sound = feed.flow.essence == Essence::kSound && feed.last_layers.size() > 1;
-  if (!is_cut_in_sound || !show_->flows.contains(feed.id)) return feed.last_layers.front();
+  if (feed.flow.essence != Essence::kSound || !show_->flows.contains(feed.id)) return feed.last_layers.front();
   const Buffer both = SoundFader::for_cascade(sound_parts_[0], sound_parts_[1]);
   const auto version = static_cast<std::uint32_t>(XXH3_64bits(both.data(), both.size()));
   return both.empty() ? feed.last_layers.front() : make_grain(kit_.pool, version, {{both}});
@@ -300,8 +301,10 @@ bool ReceiverWorker::finish_sound(Feed& feed, Playout& playout, PlayoutOutcome& 
   for (std::size_t part = 0; !playout.repeat && part < std::min(parts.size(), playout.layers.size()); ++part)
     playout.layers[part]->copy_to(parts.at(part));
   const SoundFormat format = feed.output->sound.at(feed.flow.level).format;
-  const SoundFader::Played played =
-      feed.fader.play(format, samples_in(show_->rate, feed.next), parts[0], parts[1]);
+  const std::size_t samples = samples_in(show_->rate, feed.next);
+  outcome.lacking_channels = describe_picks(*show_, pick_channels(parts[0], format.encoding, samples));
+  pick_channels(parts[1], format.encoding, samples);
+  const SoundFader::Played played = feed.fader.play(format, samples, parts[0], parts[1]);
   playout.repeat = played.is_lacking;
   playout.layers = {played.grain.empty() ? playout.layers.front()
                                          : make_grain(kit_.pool, 0, {{played.grain}})};

@@ -33,6 +33,7 @@ struct PlayoutOutcome {
   FrameNumber frame = 0;
   bool is_silence = false;
   Buffer sound;  ///< The grain of PCM that was handed on, while a desk wants it.
+  std::string lacking_channels;  ///< Those of a shuffle that were silent, and should not have been.
 };
 
 struct ReceiverPlan {

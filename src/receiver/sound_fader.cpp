@@ -3,6 +3,15 @@
 #include <fmt/core.h>
 
 namespace framelock {
+namespace {
+
+std::vector<ChannelPick> picks_of(const SoundFrame& sound) {
+  std::vector<ChannelPick> picks(sound.format.channels);
+  for (int channel = 0; ChannelPick& pick : picks) pick = sound.pick(channel++);
+  return picks;
+}
+
+}  // namespace
 
 SoundFader::Played SoundFader::play(SoundFormat format, std::size_t samples, Bytes incoming, Bytes outgoing) {
   const std::size_t bytes = samples * format.sample_bytes();
@@ -21,20 +30,24 @@ SoundFader::Played SoundFader::play(SoundFormat format, std::size_t samples, Byt
   }
 
   if (last_sample_.size() != format.sample_bytes()) last_sample_.assign(format.sample_bytes(), 0);
-  const bool fades = source != source_ && format.is_pcm();
-  if (source == Id{} || fades || !fresh->outgoing_samples.empty()) {
+  std::vector<ChannelPick> picks = source != Id{} ? picks_of(*fresh) : std::vector<ChannelPick>(format.channels);
+  picks_.resize(picks.size());
+  const bool fades = picks != picks_ && format.is_pcm();
+  if (source == Id{} || fades || !fresh->outgoing_samples.empty() || !fresh->picks.empty()) {
     played.grain = write_sound({source, format, source != Id{} ? fresh->samples : Bytes()});
     played.grain.resize(sizeof(SoundHeader) + bytes);
   }
-  if (fades) {
-    const std::optional<SoundFrame> old = read_sound(outgoing);
-    Bytes from = fits(old) && old->source == source_ ? old->samples : Bytes();
-    if (from.empty() && fits(fresh) && fresh->outgoing == source_ &&
+  const std::optional<SoundFrame> old = read_sound(outgoing);
+  for (int channel = 0; fades && channel < format.channels; ++channel) {
+    const ChannelPick& was = picks_[channel];
+    if (was == picks[channel]) continue;
+    Bytes from = fits(old) && old->pick(channel) == was ? old->samples : Bytes();
+    if (from.empty() && fits(fresh) && fresh->outgoing_pick(channel) == was &&
         fresh->outgoing_samples.size() == fade_samples(samples) * format.sample_bytes())
       from = fresh->outgoing_samples;
-    fade(format, std::span(played.grain).last(bytes), from);
+    fade(format, channel, std::span(played.grain).last(bytes), from);
   }
-  source_ = source;
+  picks_ = std::move(picks);
   std::ranges::copy((played.grain.empty() ? incoming : Bytes(played.grain)).last(last_sample_.size()),
                     last_sample_.begin());
   return played;
@@ -43,12 +56,17 @@ SoundFader::Played SoundFader::play(SoundFormat format, std::size_t samples, Byt
 Buffer SoundFader::for_cascade(Bytes incoming, Bytes outgoing) {
   std::optional<SoundFrame> sound = read_sound(incoming);
   const std::optional<SoundFrame> old = read_sound(outgoing);
-  if (!sound || !old || old->source == Id{} || old->format != sound->format || old->samples.empty() ||
+  if (!sound) return {};
+  if (!old || old->source == Id{} || old->format != sound->format || old->samples.empty() ||
       old->samples.size() != sound->samples.size())
-    return {};
+    return sound->picks.empty() ? Buffer() : write_sound(*sound);
   const std::size_t sample_bytes = sound->format.sample_bytes();
   if (sample_bytes == 0) return {};
   sound->outgoing = old->source;
+  if (!sound->picks.empty() || !old->picks.empty()) {
+    sound->picks = picks_of(*sound);
+    sound->outgoing_picks = picks_of(*old);
+  }
   sound->outgoing_samples =
       old->samples.first(fade_samples(old->samples.size() / sample_bytes) * sample_bytes);
   return write_sound(*sound);
@@ -56,11 +74,11 @@ Buffer SoundFader::for_cascade(Bytes incoming, Bytes outgoing) {
 
 /// A straight line, which cannot clip, and is the same on every machine. Without the old sound it starts from
 /// that sound's last sample, held.
-void SoundFader::fade(SoundFormat format, std::span<std::uint8_t> samples, Bytes outgoing) const {
+void SoundFader::fade(SoundFormat format, int channel, std::span<std::uint8_t> samples, Bytes outgoing) const {
   const auto channels = static_cast<std::size_t>(format.channels);
   const std::size_t length = fade_samples(samples.size() / format.sample_bytes());
-  for (std::size_t word = 0; word < length * channels; ++word) {
-    const std::int64_t from = outgoing.empty() ? read_word(format, last_sample_, word % channels)
+  for (std::size_t word = channel; word < length * channels; word += channels) {
+    const std::int64_t from = outgoing.empty() ? read_word(format, last_sample_, channel)
                                                : read_word(format, outgoing, word);
     const std::int64_t change = read_word(format, samples, word) - from;
     const auto steps = static_cast<std::int64_t>(word / channels + 1);

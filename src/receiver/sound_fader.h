@@ -8,7 +8,7 @@
 
 namespace framelock {
 
-/// It remembers nothing but the frame before. So a receiver that restarts makes the same samples as its twin
+/// Only a channel whose source changes is faded. It remembers nothing but the frame before. So a receiver that restarts makes the same samples as its twin
 /// from its second frame on.
 class SoundFader {
  public:
@@ -23,14 +23,14 @@ class SoundFader {
   /// a cut.
   Played play(SoundFormat format, std::size_t samples, Bytes incoming, Bytes outgoing);
   /// The incoming grain, with what the last receiver of a cascade needs of the outgoing one to make the same
-  /// fade. Empty if there is nothing to add.
+  /// fade. Empty if the grain that came can go on as it is.
   static Buffer for_cascade(Bytes incoming, Bytes outgoing);
 
  private:
-  void fade(SoundFormat format, std::span<std::uint8_t> samples, Bytes outgoing) const;
+  void fade(SoundFormat format, int channel, std::span<std::uint8_t> samples, Bytes outgoing) const;
 
-  Id source_{};         ///< Of the frame before. None for silence.
-  Buffer last_sample_;  ///< Likewise.
+  std::vector<ChannelPick> picks_;  ///< Where each channel was from in the frame before.
+  Buffer last_sample_;              ///< Of that frame.
 };
 
 }  // namespace framelock

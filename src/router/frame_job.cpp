@@ -3,6 +3,8 @@
 #include "media/essence.h"
 #include "router/needs.h"
 #include "router/recipe.h"
+#include "show/shuffles.h"
+#include "media/sound_bundle.h"
 
 namespace framelock {
 namespace {
@@ -18,6 +20,33 @@ const Cut* known_cut(const CutList* cut_list, Id output, FrameNumber frame) {
     return nullptr;
   const Cut* cut = cut_at(*cuts, frame);
   return cut != nullptr && !cut->lacks_settings ? cut : nullptr;
+}
+
+/// For a frame that has a shuffle, or fades from one.
+Layers gather_shuffled(const Recipe& recipe, bool knows_before, const std::shared_ptr<SymbolPool>& pool, const auto& grain_of) {
+  // The grain is null if none of its sounds has come. The flag says that all have.
+  const auto gather = [&](Id source, const std::vector<ChannelPick>& picks) {
+    const std::set<Id> wanted = sounds_in(picks);
+    std::map<Id, GrainPtr> sounds;
+    for (const Id sound : wanted) {
+      if (GrainPtr grain = grain_of(sound)) sounds[sound] = std::move(grain);
+    }
+    const GrainPtr grain = picks.empty() ? grain_of(source) : sounds.empty() && !wanted.empty() ? nullptr : bundle_sounds(pool, source, picks, sounds);
+    return std::pair(grain, grain && sounds.size() == wanted.size());
+  };
+  const Id own = recipe.flows.front();
+  const auto [incoming, is_whole] = gather(own, recipe.picks);
+  const auto [outgoing, is_outgoing_whole] = gather(recipe.outgoing, recipe.outgoing_picks);
+  const GrainPtr silence = grain_of(Id{});
+  if (!incoming || !silence) return {.grains = {nullptr}, .missing = own};
+  Layers layers{.grains = {incoming, outgoing ? outgoing : silence},
+                .lacks_outgoing = !is_outgoing_whole,
+                .may_vary = !is_whole || !is_outgoing_whole || !knows_before,
+                .lacks_channels = !is_whole,
+.lacks_own_sound = !is_whole && sounds_in(recipe.picks).contains(own) && !grain_of(own)};
+  // Receivers prefer the copy that has more layers, so one that lacks less gets more.
+  if (is_whole) layers.grains.resize(layers.may_vary ? 3 : 4, silence);
+  return layers;
 }
 
 }  // namespace
@@ -53,6 +82,9 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
         .frame_of(kit.pool, show.rate, show.outputs.at(config.output), source, frame);
   };
   const Recipe recipe = recipe_of(show, flow, cut, before);
+  if (!recipe.picks.empty() || !recipe.outgoing_picks.empty()) {
+    return gather_shuffled(recipe, knows_before, kit.pool, grain_of);
+  }
   // Each router reads stills from its own disk, and may or may not have the sound to fade from. One that has
   // it makes the preferred copy, which a twin may play without a word.
   Layers layers{.may_vary =

@@ -7,6 +7,7 @@
 #include "router/recipe.h"
 #include "schedule/sound_levels.h"
 #include "show/crossing.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -43,6 +44,10 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
         subscriptions.push_back({flow, cut->frame, last, Priority::kOnAir, delay});
       if (recipe.outgoing != Id{})
         subscriptions.push_back({recipe.outgoing, cut->frame, cut->frame, Priority::kOnAir, delay});
+      for (const Id sound : sounds_in(recipe.picks))
+        subscriptions.push_back({sound, cut->frame, last, Priority::kOnAir, delay});
+      for (const Id sound : sounds_in(recipe.outgoing_picks))
+        subscriptions.push_back({sound, cut->frame, cut->frame, Priority::kOnAir, delay});
     }
   }
   return subscriptions;

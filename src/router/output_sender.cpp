@@ -157,6 +157,9 @@ ShowTime OutputSender::work_on(ShowTime now, const RouterPlan& plan, const Frame
     layers = job.gather(*plan.show, kit_, shared_);
     // It may have been cut away from because it is dead, so the new sound does not wait to the last for it.
     if (layers.lacks_outgoing && now < job.timeline.overdue()) return job.timeline.overdue();
+    // A shuffle's other channels must not be lost by waiting to the very last for a dead sound.
+    if (const ShowTime enough = job.timeline.due() - FrameTimeline::kRouterHandling; layers.lacks_channels && now < enough)
+      return enough;
     if (!layers.missing && !lacking.now.empty()) join_and_send(now, job, layers, lacking.now, progress);
   }
   if (lacking.later != ShowTime::max()) return lacking.later;
@@ -169,6 +172,7 @@ ShowTime OutputSender::work_on(ShowTime now, const RouterPlan& plan, const Frame
     outcome = {job.flow, SendResult::kRepeat, *layers.missing};
     send_marker(now, plan, job.flow, job.frame);
   }
+  if (layers.lacks_own_sound) outcome.missing_levels = 1;
   if (outcome.how == SendResult::kSpared) progress.witness.on_spared(job.frame);
   shared_.aired.post(detailed(outcome, job.frame, job.cut, layers.grains));
   return ShowTime::max();

@@ -14,11 +14,15 @@ Recipe recipe_of(const Show& show, Id flow, const Cut& cut, const Cut& before) {
   }
   const auto sound_of = [&](const Cut& of) {
     const Show& settings = of.settings_of(flow, show);
-    return sound_on(settings, settings.outputs.at(config.output), of.cameras, config.level);
+    const Output& then = settings.outputs.at(config.output);
+    const Id sound = sound_on(settings, then, of.cameras, config.level);
+    // With no sound to follow, a level's `channels` may still name others.
+    return std::pair(sound != Id{} ? sound : then.sound[config.level].shuffle, picks_on(settings, then, of.cameras, config.level));
   };
-  const Id sound = sound_of(cut);
-  const Id outgoing = sound_of(before);
-  return {{sound}, outgoing != sound && output.sound[config.level].format.is_pcm() ? outgoing : Id{}};
+  auto now = sound_of(cut);
+  auto outgoing = sound_of(before);
+  if (outgoing == now || !output.sound[config.level].format.is_pcm()) outgoing = {};
+  return {{now.first}, outgoing.first, std::move(now.second), std::move(outgoing.second)};
 }
 
 }  // namespace framelock

@@ -10,6 +10,8 @@ struct Recipe {
   std::vector<Id> flows;
   /// On the first frame of a cut in PCM: the sound to fade from. The frame can go without it.
   Id outgoing{};
+  /// Where the one flow, or `outgoing`, stands for a shuffle: its channels.
+  std::vector<ChannelPick> picks, outgoing_picks;
 };
 
 /// `show` is the newest, and `before` was in force one frame earlier.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "show/shuffles.h"
+
 namespace framelock {
 
 Sources initial_sources(const Output& output) {
@@ -22,18 +24,42 @@ Id sound_on(const Show& show, const Output& output, const Sources& sources, std:
   return config.follow == Follow::kPicture ? camera->sound : Id{};
 }
 
+std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources, std::size_t level) {
+  if (show.shuffles.empty()) return {};
+  Id own = sound_on(show, output, sources, level);
+  const Shuffle* shuffle = lookup(show.shuffles, own);
+  if (shuffle != nullptr) {
+    const auto cameras = cameras_in(output, sources);
+    own = sound_on(show, output, {cameras.begin(), cameras.end()}, level);
+  } else {
+    shuffle = lookup(show.shuffles, output.sound.at(level).shuffle);
+  }
+  if (shuffle == nullptr) return {};
+  std::vector<ChannelPick> picks = shuffle->channels;
+  const Shuffle* initial = lookup(show.shuffles, own);
+  for (ChannelPick& pick : picks) {
+    if (pick.sound != kFollow) continue;
+    pick = initial != nullptr && pick.channel < std::ssize(initial->channels) ? initial->channels[pick.channel]
+           : own != Id{} ? ChannelPick{own, pick.channel} : ChannelPick{};
+  }
+  return picks;
+}
+
 Id data_on(const Show& show, const Sources& sources) {
   const Camera* camera = sources.empty() ? nullptr : lookup(show.cameras, sources.front());
   return camera != nullptr && camera->data ? camera->data->flow : Id{};
 }
 
 Followers::Followers(const Show& show, const Production& production) : show_(show) {
+  for (const auto& [id, shuffle] : show.shuffles) {
+    if (shuffle.production == production.id) standing_.merge(sounds_in(shuffle.channels));
+  }
   for (const Id id : production.outputs) {
     const Output& output = show.outputs.at(id);
     has_data_ |= output.data.has_value();
     for (const SoundLevel& level : output.sound) {
       follows_cameras_ |= level.follow == Follow::kPicture;
-      if (level.follow == Follow::kNothing) standing_.insert(level.initial);
+      if (show.sounds.contains(level.initial)) standing_.insert(level.initial);
       standing_.insert(level.fallback.begin(), level.fallback.end());
       for (const auto& [venue, mix] : level.mixes) mixes_[venue].insert(mix);
     }

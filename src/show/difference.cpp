@@ -49,6 +49,7 @@ std::vector<std::pair<std::string_view, Names>> things_of(const Show& show) {
           {"camera",
            names_of(show.cameras, [&](const Camera& camera) { return !show.outputs.contains(camera.id); })},
           {"sound", names_of(show.sounds, [](const Sound& sound) { return sound.camera == Id{}; })},
+          {"shuffle", names_of(show.shuffles, all)},
           {"still", names_of(show.stills, all)},
           {"production", names_of(show.productions, all)},
           {"output", names_of(show.outputs, all)}};

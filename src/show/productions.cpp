@@ -6,6 +6,7 @@
 #include "show/cascade.h"
 #include "show/draft.h"
 #include "show/placement.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -252,6 +253,7 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
     table["venues"].fail(fmt::format("{} has no camera to use", name));
   }
   production.carried = read_carried(draft, production, table["carry"]);
+  read_shuffles(draft, table["shuffle"], production);
 
   for (const NamedEntry& entry :
        read_entries(name, table["outputs"], table["output"], "out", kMaxProductionOutputs)) {

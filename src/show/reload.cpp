@@ -7,6 +7,7 @@
 #include "show/input_error.h"
 #include "show/output_shape.h"
 #include "show/secrets.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -229,7 +230,9 @@ bool loses_source(const Show& running, const Show& next, const Output& was, cons
     return running.stills.contains(id) && std::ranges::count(output.fallback.sources, id) == 0;
   };
   return std::ranges::any_of(production.venues, loses_venue) ||
-         std::ranges::any_of(was.fallback.sources, loses_still);
+         std::ranges::any_of(was.fallback.sources, loses_still) ||
+         changes_shuffles(running, next, was.production) ||
+         !std::ranges::equal(was.sound, std::span(output.sound).first(std::min(was.sound.size(), output.sound.size())), {}, &SoundLevel::shuffle, &SoundLevel::shuffle);
 }
 
 bool loses_level(const Output& was, const Output& output) {
@@ -280,6 +283,7 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
 }
 
 bool may_use(const Show& show, const Production& production, Id source) {
+  if (const Shuffle* shuffle = lookup(show.shuffles, source)) return shuffle->production == production.id;
   return is_source(show, source) && std::ranges::count(production.venues, show.flows.at(source).site) > 0;
 }
 

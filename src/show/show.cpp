@@ -77,6 +77,7 @@ std::optional<Id> Show::twin_of(Id gateway) const {
 std::string Show::name_of(Id id) const {
   if (const auto* camera = lookup(cameras, id)) return camera->name;
   if (const auto* sound = lookup(sounds, id)) return sound->name;
+  if (const auto* shuffle = lookup(shuffles, id)) return shuffle->name;
   if (const auto* still = lookup(stills, id)) return still->name;
   if (const auto* output = lookup(outputs, id)) return output->name;
   if (const auto* flow = lookup(output_flows, id)) {

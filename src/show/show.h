@@ -18,6 +18,7 @@
 #include "show/levels.h"
 #include "show/nmos_config.h"
 #include "show/rtp.h"
+#include "show/shuffle.h"
 #include "show/sound.h"
 #include "show/timeline.h"
 #include "time/rate.h"
@@ -251,6 +252,7 @@ struct Show {
   std::map<Id, NodeConfig> nodes;
   std::map<Id, Camera> cameras;
   std::map<Id, Sound> sounds;
+  std::map<Id, Shuffle> shuffles;
   std::map<Id, Still> stills;
   boost::unordered_flat_map<Id, Flow> flows;  ///< Looked up for every packet.
   std::map<Id, Output> outputs;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "show/draft.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -55,10 +56,11 @@ void add_sound(Draft& draft, const Setting& table, const Setting& venue, Sound s
   show.sounds[sound.id] = std::move(sound);
 }
 
-void require_format(const Setting& place, const Sound& sound, const SoundLevel& level) {
-  if (sound.format == level.format) return;
-  place.fail(fmt::format("{} is {}, but this level is {}", sound.name, sound.format.to_string(),
-                         level.format.to_string()));
+/// `source` is a Sound or a Shuffle.
+Id require_fit(const Show& show, const Setting& place, const auto& source, const SoundLevel& level) {
+  if (const auto cause = why_unfit(show, level, source))
+    place.fail(fmt::format("{}, but this level is {}", *cause, level.format.to_string()));
+  return source.id;
 }
 
 void read_mixes(const Show& show, const Setting& table, const std::vector<Id>& venues, SoundLevel& level) {
@@ -85,8 +87,7 @@ Id read_usable_sound(const Show& show, const Setting& name, const std::vector<Id
   const Sound* sound = find_sound(show, name.text());
   if (sound == nullptr || std::ranges::count(venues, sound->venue) == 0)
     name.fail(fmt::format(R"(its venues have no sound "{}")", name.text()));
-  require_format(name, *sound, level);
-  return sound->id;
+  return require_fit(show, name, *sound, level);
 }
 
 void read_spares(const Show& show, const Setting& names, const std::vector<Id>& venues, SoundLevel& level) {
@@ -100,16 +101,30 @@ void read_spares(const Show& show, const Setting& names, const std::vector<Id>& 
   }
 }
 
-SoundLevel read_level(const Draft& draft, const Setting& table, const std::vector<Id>& venues,
+SoundLevel read_level(Draft& draft, const Setting& table, const std::vector<Id>& venues,
                       const Output& output) {
   const Show& show = draft.show;
   SoundLevel level{.format = read_format(table["format"])};
+  if (table["channels"])
+    read_level_channels(draft, table["channels"], output, fmt::format("/sound{}", output.sound.size() + 1), level);
+  read_spares(show, table["fallback"], venues, level);
+  if (level.initial != Id{}) {
+    for (const char* key : {"follow", "initial"}) {
+      if (table[key]) table[key].fail("is of no use, since `channels` has no bare number to pick from that sound");
+    }
+    level.follow = Follow::kNothing;
+    return level;
+  }
   level.follow = table["follow"].choice<Follow>(
       {{"picture", Follow::kPicture}, {"venue", Follow::kVenue}, {"nothing", Follow::kNothing}},
       table["initial"] ? Follow::kNothing : Follow::kPicture);
-  read_spares(show, table["fallback"], venues, level);
   if (level.follow == Follow::kNothing) {
-    level.initial = read_usable_sound(show, table["initial"], venues, level);
+    const Shuffle* shuffle = lookup_named(show.shuffles, table["initial"].text());
+    if (shuffle != nullptr && own_channels(*shuffle) > 0)
+      table["initial"].fail(shuffle->name + " has bare numbers, and this level has no sound of its own for them");
+    level.initial = shuffle != nullptr && shuffle->production == output.production
+                        ? require_fit(show, table["initial"], *shuffle, level)
+                        : read_usable_sound(show, table["initial"], venues, level);
     return level;
   }
   if (table["initial"])

@@ -53,8 +53,9 @@ struct SoundLevel {
   std::string mix;        ///< With Follow::kVenue: that sound's name at each venue.
   /// By venue: its mix, with Follow::kVenue, and the level of each cascade that this one follows.
   std::vector<std::pair<Id, Id>> mixes;
-  Id initial{};              ///< With Follow::kNothing: the sound until the first switch.
+  Id initial{};              ///< With Follow::kNothing: the sound or shuffle until the first switch.
   std::vector<Id> fallback;  ///< The sounds that it goes to when its own is dead, the best first.
+  Id shuffle{};              ///< Its `channels`, if they pick from whatever sound stands on it.
 };
 
 /// It carries the data of the camera on the first layer.

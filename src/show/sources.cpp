@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "show/shuffles.h"
+
 namespace framelock {
 namespace {
 
@@ -15,13 +17,17 @@ Mistake check_sounds(const Show& show, const Production& production, const Outpu
     const Id id = sound_entry(output, sources, level, kNotNamed);
     if (id == kNotNamed || id == kFollow) continue;
     const Sound* sound = lookup(show.sounds, id);
-    if (sound == nullptr) return fmt::format("{}: there is no sound {}", output.name, show.name_of(id));
-    if (std::ranges::count(production.venues, sound->venue) == 0)
+    const Shuffle* shuffle = lookup(show.shuffles, id);
+    if (sound == nullptr && shuffle == nullptr) return fmt::format("{}: there is no sound {}", output.name, show.name_of(id));
+    if (sound != nullptr && std::ranges::count(production.venues, sound->venue) == 0)
       return fmt::format("{}: {} is at a venue that {} does not use", output.name, sound->name,
                          production.name);
-    if (const SoundFormat format = output.sound[level].format; format != sound->format) {
-      return fmt::format("{}: its sound level {} is {}, but {} is {}", output.name, level + 1,
-                         format.to_string(), sound->name, sound->format.to_string());
+    if (shuffle != nullptr && (shuffle->production != production.id || shuffle->is_of_a_level))
+      return fmt::format("{}: {} is not a shuffle of {}", output.name, shuffle->name, production.name);
+    const SoundLevel& config = output.sound[level];
+    if (const auto cause = sound != nullptr ? why_unfit(show, config, *sound) : why_unfit(show, config, *shuffle)) {
+      return fmt::format("{}: its sound level {} is {}, but {}", output.name, level + 1,
+                         config.format.to_string(), *cause);
     }
   }
   return std::nullopt;
@@ -46,6 +52,7 @@ std::optional<Id> picture_named(const Show& show, std::string_view name) {
 
 std::optional<Id> sound_named(const Show& show, std::string_view name) {
   if (const Sound* sound = find_sound(show, name)) return sound->id;
+  if (const Shuffle* shuffle = lookup_named(show.shuffles, name)) return shuffle->id;
   if (name == "follow") return kFollow;
   return std::nullopt;
 }

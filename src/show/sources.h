@@ -12,7 +12,7 @@ Id sound_entry(const Output& output, const Sources& sources, std::size_t level, 
 
 /// The camera or still with that name.
 std::optional<Id> picture_named(const Show& show, std::string_view name);
-/// The sound with that name, or that camera's, or kFollow for "follow".
+/// The sound or shuffle with that name, or that camera's, or kFollow for "follow".
 std::optional<Id> sound_named(const Show& show, std::string_view name);
 
 /// Why the output cannot be cut to these, naming it and the cause.

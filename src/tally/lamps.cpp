@@ -1,6 +1,7 @@
 #include "tally/lamps.h"
 
 #include "schedule/sound_levels.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -49,9 +50,13 @@ void add_routing(const Show& show, const Production& production, const View& vie
     for (const auto& [frame, cut] : seen->cuts) routing[id].program[frame] = layers_of(cut.cameras);
     for (std::size_t level = 0; level < output.sound.size(); ++level) {
       Crosspoints& sound = routing[output.sound[level].flow];
-      sound.preview = named_sources({sound_entry(output, seen->preview, level, kNotNamed)});
-      for (const auto& [frame, cut] : seen->cuts)
-        sound.program[frame] = named_sources({sound_on(show, output, cut.cameras, level)});
+      const auto heard_with = [&](const Sources& sources) {
+        const std::set<Id> picked = sounds_in(picks_on(show, output, sources, level));
+        return picked.empty() ? named_sources({sound_on(show, output, sources, level)}) : std::vector(picked.begin(), picked.end());
+      };
+      const bool has_preview = !named_sources({sound_entry(output, seen->preview, level, kNotNamed)}).empty();
+      sound.preview = has_preview ? heard_with(seen->preview) : std::vector<Id>{};
+      for (const auto& [frame, cut] : seen->cuts) sound.program[frame] = heard_with(cut.cameras);
     }
   }
 }

@@ -1,7 +1,9 @@
 // What the console has for the feeds at a show's edges.
+import assert from "node:assert/strict";
+import fs from "node:fs";
 import { after, before, test } from "node:test";
 import { launchBrowser, Tab } from "./browser.js";
-import { Show } from "./show.js";
+import { eventually, Show } from "./show.js";
 
 const JPEG = `format = "jpeg 320x176"`;
 const show = new Show();
@@ -10,9 +12,13 @@ let browser;
 
 before(async () => {
   show.write({
-    venues: { v1: `camera = [{ name = "cam1", rtp = "${show.ip}:5004", ${JPEG} }]` },
+    venues: { v1: `camera = [{ name = "cam1", rtp = "${show.ip}:5004", ${JPEG} }]
+ sound = [{ name = "mix", format = "L24/48000/8", test_tone = true },
+ { name = "voice", format = "L16/48000/1", test_tone = true }]` },
     productions: `[[production]]\nname = "world"
+      shuffle = { name = "voice", channels = ["v1/voice:1", "silence"] }
       [[production.output]]\nname = "main"\n${JPEG}
+      sound = { format = "L24/48000/2", follow = "venue", channels = "3-4" }
       hand_off = { name = "<i>bbc", port = 26100, url = "srt://${show.ip}:9000?mode=listener" }`,
   });
   [browser] = await Promise.all([launchBrowser(), show.up()]);
@@ -24,4 +30,26 @@ test("the engineer's page lists a hand-off that has no taker, and its alarm", as
   await tab.page.goto(`${show.url}/#token=${show.token}&engineer`);
   await tab.says("#hand-offs", /world\/main\/<i>bbc.*london\/receiver.*no taker/s);
   await tab.says("#alarms", `world/main/<i>bbc has no taker: nobody calls ${show.ip}:9000`);
+});
+
+test("a level is cut to a shuffle, and the as-run log has its channels, also when the file changes them", async () => {
+  const tab = await new Tab(await browser.newPage()).open(`${show.url}/#token=${show.token}`);
+  await tab.says("#levels", /Sound 1 follows.*v1\/mix/);
+  await tab.page.click("#levels .level");
+  assert.deepEqual(await tab.page.locator("#sounds button").allTextContents(), ["Follow", "world/voice", "v1/mix"]);
+  await tab.page.click("#sounds [value='world/voice']");
+  await tab.says("#levels", /Sound 1 BREAKAWAY.*world\/voice/);
+  assert.match(show.run("take", "--desk", show.url, "--sound", "world/main", "v1/voice").stderr, /v1\/voice has no channel 4/);
+
+  fs.writeFileSync(show.file, fs.readFileSync(show.file, "utf8").replace('"silence"', "8"));
+  show.succeed("apply", show.file, "--yes", "--desk", show.url);
+  /** @type {{heard: string[]}[]} */
+  let cuts = [];
+  await eventually(async () => (cuts = (await show.call("/v1/as-run")).body.cuts).length >= 3);
+  assert.deepEqual(cuts.flatMap(({ heard }) => heard), [
+    "v1/mix [v1/mix:3-4]",
+    "world/voice [v1/voice:1; silence]",
+    "world/voice [v1/voice:1; v1/mix:8]",
+  ]);
+  assert.equal((await show.call("/v1/as-run?camera=world/voice")).body.cuts.length, 2);
 });

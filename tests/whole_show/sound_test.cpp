@@ -295,6 +295,114 @@ TEST_F(SoundLevels, ASoundThatOneIsBrokenAwayToCannotLeaveTheShow) {
   EXPECT_EQ(verdict("v1/mix"), "");
 }
 
+class Shuffles : public SoundLevels {
+ protected:
+  explicit Shuffles(const std::string& more = "")
+      : SoundLevels(more + R"(
+          sound = [{ format = "L24/48000/4", channels = [2, 1, "v2/voice:1", "silence"] },
+                   { format = "L24/48000/2", channels = ["v1/voice:1", "v1/voice:1"] }]
+          [[production.shuffle]]
+          name = "wide"
+          channels = [2, "v1/cam4:7-8", "v2/mix:1"]
+          [[production.shuffle]]
+          name = "mute"
+          channels = ["silence", "silence"])") {}
+
+  /// For each channel, the tone that its samples are, bit for bit.
+  std::vector<std::string> channels(FrameNumber frame, std::size_t level = 0) {
+    const std::size_t samples = samples_in(show->rate, frame);
+    const auto words_of = [&](const Buffer& grain, int channel) {
+      const SoundFrame sound = read_sound(grain).value();
+      std::vector<int> words(samples);
+      for (std::size_t sample = 0; sample < samples; ++sample) {
+        words[sample] = read_word(sound.format, sound.samples, sample * sound.format.channels + channel) *
+                        (sound.format.encoding == SoundEncoding::kL16 ? 256 : 1);
+      }
+      return words;
+    };
+    std::map<std::string, std::vector<int>> tones{{"silence", std::vector<int>(samples)}};
+    for (const auto& [id, sound] : show->sounds) {
+      for (int channel = 0; channel < sound.format.channels; ++channel)
+        tones[fmt::format("{}:{}", sound.name, channel + 1)] = words_of(TestTone(sound).grain(show->rate, frame), channel);
+    }
+    std::vector<std::string> found(show->outputs.at(kOutput).sound[level].format.channels);
+    for (int channel = 0; channel < std::ssize(found); ++channel) {
+      const std::vector<int> words = words_of(played(Essence::kSound, frame, level).bytes, channel);
+      const auto fade = static_cast<std::ptrdiff_t>(fade_samples(samples));
+      for (const auto& [name, tone] : tones) {
+        if (std::equal(words.begin() + fade, words.end(), tone.begin() + fade))
+          found[channel] += words == tone ? name : "to " + name;
+      }
+    }
+    return found;
+  }
+
+  void expect_twins_alike_from(FrameNumber first) {
+    for (FrameNumber frame = first; frame < present() - 20; ++frame) {
+      const auto leg = [&](const char* twin) { return lookup(tapes.at(twin).tracks.at({Essence::kSound, 0}), frame); };
+      const Tape::Frame* one = leg("madrid/receiver");
+      const Tape::Frame* other = leg("madrid/receiver2");
+      ASSERT_TRUE(one != nullptr && other != nullptr) << frame - first;
+      ASSERT_TRUE(*one == *other && *one == played(Essence::kSound, frame)) << frame - first;
+    }
+  }
+};
+
+TEST_F(Shuffles, ALevelPicksFromWhatItFollowsAndFromAnyOtherSound) {
+  const FrameNumber cut = take({id_of("v1/cam4")});
+  EXPECT_THAT(channels(cut - 1), ElementsAre("v1/cam1/sound:2", "v1/cam1/sound:1", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(cut), ElementsAre("to v1/cam4/sound:2", "to v1/cam4/sound:1", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(cut, 1), ElementsAre("v1/voice:1", "v1/voice:1"));
+  EXPECT_THAT(channels(take({id_of("v1/cam3")})), ElementsAre("to silence", "to silence", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(take({kNotNamed, id_of("v2/mix")})), ElementsAre("to v2/mix:2", "to v2/mix:1", "v2/voice:1", "silence"));
+}
+
+TEST_F(Shuffles, OneIsCutToOnItsFrameWithNoWaitAndLeavesLikeChannelsAlone) {
+  const FrameNumber pressed = present();
+  const FrameNumber cut = take({kNotNamed, id_of("world/wide"), id_of("world/mute")});
+  EXPECT_LT(cut, pressed) << "it was captured before the take";
+  EXPECT_THAT(channels(cut - 1), ElementsAre("v1/cam1/sound:2", "v1/cam1/sound:1", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(cut), ElementsAre("v1/cam1/sound:2", "to v1/cam4/sound:7", "to v1/cam4/sound:8", "to v2/mix:1"));
+  EXPECT_THAT(channels(cut, 1), ElementsAre("to silence", "to silence"));
+  EXPECT_FALSE(played(Essence::kSound, cut + 1, 1).repeat);
+  EXPECT_THAT(channels(take({id_of("v2/cam1")})),
+              ElementsAre("to v2/cam1/sound:2", "v1/cam4/sound:7", "v1/cam4/sound:8", "v2/mix:1"));
+  const FrameNumber back = take({kNotNamed, kFollow, id_of("v1/mix")});
+  EXPECT_THAT(channels(back), ElementsAre("v2/cam1/sound:2", "to v2/cam1/sound:1", "to v2/voice:1", "to silence"));
+  EXPECT_THAT(channels(back, 1), ElementsAre("to v1/mix:1", "to v1/mix:2"));
+  expect_twins_alike_from(pressed - 20);
+}
+
+TEST_F(Shuffles, ADeadSoundCostsOnlyItsOwnChannelsAndADeadReplicaNone) {
+  const FrameNumber first = present() - 20;
+  machine("v2").kill();
+  world.run_for(500ms);
+  world.machine(show->outputs.at(kOutput).replicas[0]).kill();
+  world.run_for(1s);
+  std::vector<std::string> voice;
+  for (FrameNumber frame = first; frame < present() - 20; ++frame) {
+    const std::vector<std::string> all = channels(frame);
+    ASSERT_THAT(all, ElementsAre("v1/cam1/sound:2", "v1/cam1/sound:1", testing::_, "silence")) << frame - first;
+    if (voice.empty() || voice.back() != all[2]) voice.push_back(all[2]);
+  }
+  EXPECT_THAT(voice, ElementsAre("v2/voice:1", "to silence", "silence"));
+  EXPECT_EQ(alarm("channels_missing"), "world/out1/sound1: Silence is on air in place of v2/voice:1.");
+  EXPECT_THAT(channels(take({kNotNamed, id_of("world/wide")})),
+              ElementsAre("v1/cam1/sound:2", "to v1/cam4/sound:7", "to v1/cam4/sound:8", "silence"));
+  expect_twins_alike_from(first);
+}
+
+class ShufflesWithAFallback : public Shuffles {
+ protected:
+  ShufflesWithAFallback() : Shuffles("fallback = \"v2/cam1\"") {}
+};
+
+TEST_F(ShufflesWithAFallback, ALiveChannelDoesNotHoldADeadCamerasSoundOnAir) {
+  machine("v1").cameras_off = {id_of("v1/cam1")};
+  world.run_for(3s);
+  EXPECT_THAT(channels(present() - 20), ElementsAre("v2/cam1/sound:2", "v2/cam1/sound:1", "v2/voice:1", "silence"));
+}
+
 class WithAFallback : public SoundLevels {
  protected:
   WithAFallback() : SoundLevels(std::string(kLevels) + "\nfallback = [\"v2/cam1\", \"black\"]") {}

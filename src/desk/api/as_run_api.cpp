@@ -77,7 +77,7 @@ AsRunSearch read_search(const Show& show, const Grant& grant, const Query& query
           .until = std::min(kEndOfTime, query.time("until").value_or(kEndOfTime)),
           .productions = read_productions(grant, query),
           .outputs = read_things(query, "output", show.outputs),
-          .sources = read_things(query, "camera", show.cameras, show.sounds, show.stills),
+          .sources = read_things(query, "camera", show.cameras, show.sounds, show.stills, show.shuffles),
           .operators = read_names(query, "operator"),
           .first_frame = query.integer("from", kForever, 0),
           .last_frame = query.integer("to", kForever, kForever)};
@@ -150,7 +150,7 @@ std::vector<AsRunApi::Doubt> AsRunApi::doubts_in(const AsRunSearch& search, cons
       doubts.push_back({"output", output.name, {.productions = sights, .outputs = {output}}});
   }
   for (const NameOfTheDay& source : search.sources) {
-    if (!has(show.cameras, source.name) && !has(show.sounds, source.name) && !has(show.stills, source.name))
+    if (!has(show.cameras, source.name) && !has(show.sounds, source.name) && !has(show.stills, source.name) && !has(show.shuffles, source.name))
       doubts.push_back({"camera", source.name, {.productions = sights, .sources = {source}}});
   }
   for (const std::string& name : search.operators) {

@@ -8,6 +8,7 @@
 #include "schedule/fallback.h"
 #include "schedule/sound_levels.h"
 #include "time/timecode.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -104,6 +105,13 @@ Json describe_output(const Show& show, const Output& output) {
     constexpr std::array kFollows{"picture", "venue", "nothing"};
     sound.push_back({{"format", level.format.to_string()},
                      {"follow", kFollows.at(static_cast<std::size_t>(level.follow))}});
+    for (const Shuffle* shuffle : shuffles_for(show, output, level)) {
+      if (shuffle->id == level.shuffle) {
+        sound.back()["least_channels"] = own_channels(*shuffle);
+      } else if (!shuffle->is_of_a_level) {
+        sound.back()["shuffles"].push_back({{"name", shuffle->name}, {"id", id_text(shuffle->id)}});
+      }
+    }
   }
   return {{"name", output.name},
           {"id", id_text(output.id)},

@@ -5,6 +5,7 @@
 #include "router/production/cold_frames.h"
 #include "router/production/held_back.h"
 #include "schedule/warmth.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -294,6 +295,12 @@ JudgedCommand PendingCommands::judge(MonoTime now, const Production& production,
     for (const Id id : named_sources(change.second)) {
       if (show.stills.contains(id)) {
         judged.carried.push_back(id);
+        continue;
+      }
+      if (const Shuffle* shuffle = lookup(show.shuffles, id)) {
+        judged.carried.push_back(id);
+        for (const Id sound : sounds_in(shuffle->channels)) 
+          outlook_.warn_of(now, production, show.flows.at(sound), judged.warnings);
         continue;
       }
       const Flow* flow = usable_source(show, production, id);

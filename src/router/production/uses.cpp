@@ -4,6 +4,7 @@
 
 #include "schedule/sound_levels.h"
 #include "show/reload.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -43,14 +44,17 @@ class OutputChange {
     }
   }
 
-  /// Likewise for the sounds that its levels carry by following.
+  /// Likewise for the sounds that its levels carry by following, or through a shuffle.
   void object_to_followed(const Sources& sources, std::string_view how,
                           std::vector<std::string>& objections) const {
     for (std::size_t level = 0; level < was_.sound.size(); ++level) {
-      const Id sound = sound_on(running_, was_, sources, level);
-      if (sound != Id{} && sound_entry(was_, sources, level, kFollow) == kFollow &&
-          !may_use(next_, next_.productions.at(was_.production), sound))
-        objections.push_back(removal_refusal(running_, next_, was_, sound, how));
+      std::set<Id> sounds = sounds_in(picks_on(running_, was_, sources, level));
+      if (sound_entry(was_, sources, level, kFollow) == kFollow) sounds.insert(sound_on(running_, was_, sources, level));
+      for (const Id sound : sounds) {
+        const Shuffle* shuffle = lookup(running_.shuffles, sound);
+        if (sound != Id{} && (shuffle == nullptr || !shuffle->is_of_a_level) && !may_use(next_, next_.productions.at(was_.production), sound))
+          objections.push_back(removal_refusal(running_, next_, was_, sound, how));
+      }
     }
   }
 
