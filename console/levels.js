@@ -56,7 +56,9 @@ export class Levels {
 function fits(level, format) {
   if (!level.least_channels) return format === level.format;
   const [encoding, , channels] = format.split("/");
-  return (encoding === "L16" || level.format.startsWith(encoding)) && Number(channels) >= level.least_channels;
+  return (
+    (encoding === "L16" || level.format.startsWith(encoding)) && Number(channels) >= level.least_channels
+  );
 }
 
 /** @param {Desk} desk @param {Switcher} switcher @param {string} output @param {number} level */

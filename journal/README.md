@@ -106,6 +106,7 @@ The last column names what a later entry has replaced.
 | [sound](sound.md) | Levels that follow outside the schedule, a fade with no memory, and what small flows cost. | |
 | [riding-sound](riding-sound.md) | A sound that rides in its picture's batches: what that saves, and what it costs on a full path. | |
 | [free-running-sound](free-running-sound.md) | Resampling so that twin gateways make the same bytes. | Who lays the course, by [twin-gateways-lead](twin-gateways-lead.md). |
+| [shuffles](shuffles.md) | Why a shuffle is a named source, is picked at the receiver, and fades by channel. | |
 | [odd-sound](odd-sound.md) | A change of sample rate, coded sound in PCM, and lone cues. | |
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
 | [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |

@@ -1,8 +1,8 @@
 #include "as_run/wording.h"
 
 #include "schedule/sound_levels.h"
-#include "wire/codec.h"
 #include "show/shuffles.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
@@ -10,7 +10,8 @@ namespace {
 constexpr std::size_t kMaxShows = 4;
 
 bool has_thing(const Show& show, Id id) {
-  return show.flows.contains(id) || show.stills.contains(id) || show.outputs.contains(id) || show.shuffles.contains(id);
+  return show.flows.contains(id) || show.stills.contains(id) || show.outputs.contains(id) ||
+         show.shuffles.contains(id);
 }
 
 template <class T>
@@ -32,7 +33,8 @@ std::uint64_t digest_of_levels(const Show& show, const Output& output) {
     rules.push_back({level.follow, level.layer, level.initial, level.mixes});
   std::uint64_t digest = hash_of(rules, 0);
   for (const SoundLevel& level : output.sound) {
-    for (const Shuffle* shuffle : shuffles_for(show, output, level)) digest = hash_of(shuffle->channels, digest);
+    for (const Shuffle* shuffle : shuffles_for(show, output, level))
+      digest = hash_of(shuffle->channels, digest);
   }
   return digest;
 }
@@ -123,7 +125,8 @@ std::map<Id, SoundRules> Wording::sounds_of(const Production& production, const 
     const LoggedOutput* logged = lookup(log.outputs, id);
     const Show* before = logged != nullptr ? file_with(logged->file) : nullptr;
     const Output* was = before != nullptr ? lookup(before->outputs, id) : nullptr;
-    if (was != nullptr && digest_of_levels(*before, *was) == levels && do_cameras_keep_their_sounds(*before, show))
+    if (was != nullptr && digest_of_levels(*before, *was) == levels &&
+        do_cameras_keep_their_sounds(*before, show))
       sound.are_as_in_file = before->digest;
   }
   return sounds;

@@ -16,19 +16,24 @@ ChannelPick pick_of(Id sound, const std::vector<ChannelPick>& picks, int channel
 }  // namespace
 
 ChannelPick SoundFrame::pick(int channel) const { return pick_of(source, picks, channel); }
-ChannelPick SoundFrame::outgoing_pick(int channel) const { return pick_of(outgoing, outgoing_picks, channel); }
+ChannelPick SoundFrame::outgoing_pick(int channel) const {
+  return pick_of(outgoing, outgoing_picks, channel);
+}
 
 Buffer write_sound(const SoundFrame& sound) {
   const SoundHeader header{
       sound.source,
-      static_cast<SoundEncoding>(static_cast<std::uint8_t>(sound.format.encoding) | (sound.picks.empty() ? 0 : kHasPicks)),
+      static_cast<SoundEncoding>(static_cast<std::uint8_t>(sound.format.encoding) |
+                                 (sound.picks.empty() ? 0 : kHasPicks)),
       static_cast<std::uint8_t>(sound.format.channels),
       static_cast<std::uint16_t>(
           sound.outgoing_samples.empty() ? 0 : sound.outgoing_samples.size() / sound.format.sample_bytes())};
-  const std::array parts{std::as_bytes(std::span(&header, 1)), std::as_bytes(std::span(sound.picks)),
+  const std::array parts{std::as_bytes(std::span(&header, 1)),
+                         std::as_bytes(std::span(sound.picks)),
                          std::as_bytes(std::span(sound.outgoing_picks)),
                          std::as_bytes(std::span(&sound.outgoing, header.outgoing_samples > 0 ? 1 : 0)),
-                         std::as_bytes(sound.outgoing_samples), std::as_bytes(sound.samples)};
+                         std::as_bytes(sound.outgoing_samples),
+                         std::as_bytes(sound.samples)};
   Buffer grain;
   for (const auto part : parts) {
     const auto* const bytes = reinterpret_cast<const std::uint8_t*>(part.data());
@@ -46,7 +51,8 @@ std::optional<SoundFrame> read_sound(Bytes grain) {
   if (header.encoding > SoundEncoding::kAm824) return std::nullopt;
   Bytes rest = grain.subspan(sizeof header);
   SoundFrame sound{header.source, header.format()};
-  if (const std::size_t bytes = header.channels * sizeof(ChannelPick); (encoding & kHasPicks) != 0 && bytes > 0) {
+  if (const std::size_t bytes = header.channels * sizeof(ChannelPick);
+      (encoding & kHasPicks) != 0 && bytes > 0) {
     if (rest.size() < 2 * bytes) return std::nullopt;
     for (std::vector<ChannelPick>* picks : {&sound.picks, &sound.outgoing_picks}) {
       picks->resize(header.channels);

@@ -15,8 +15,8 @@ struct Entry {
 };
 
 /// A word of L16 is the high part of one of L24.
-void copy_channel(const SoundFormat& from_format, Bytes from, std::size_t from_channel, const SoundFormat& format,
-                  Buffer& to, std::size_t channel) {
+void copy_channel(const SoundFormat& from_format, Bytes from, std::size_t from_channel,
+                  const SoundFormat& format, Buffer& to, std::size_t channel) {
   const std::size_t word_bytes = from_format.word_bytes();
   for (std::size_t sample = 0; sample < from.size() / from_format.sample_bytes(); ++sample) {
     std::copy_n(&from[sample * from_format.sample_bytes() + from_channel * word_bytes], word_bytes,
@@ -26,8 +26,8 @@ void copy_channel(const SoundFormat& from_format, Bytes from, std::size_t from_c
 
 }  // namespace
 
-GrainPtr bundle_sounds(const std::shared_ptr<SymbolPool>& pool, Id source, const std::vector<ChannelPick>& picks,
-                       const std::map<Id, GrainPtr>& sounds) {
+GrainPtr bundle_sounds(const std::shared_ptr<SymbolPool>& pool, Id source,
+                       const std::vector<ChannelPick>& picks, const std::map<Id, GrainPtr>& sounds) {
   const std::size_t symbol_bytes = pool->symbol_bytes();
   const SoundHeader header{source, kBundle, static_cast<std::uint8_t>(picks.size())};
   Buffer list(sizeof header + picks.size() * sizeof(Entry));
@@ -39,7 +39,8 @@ GrainPtr bundle_sounds(const std::shared_ptr<SymbolPool>& pool, Id source, const
   for (const auto& [id, grain] : sounds) {
     for (Entry& entry : entries) {
       if (entry.pick.sound == id)
-        entry = {entry.pick, static_cast<std::uint32_t>(symbols * symbol_bytes), static_cast<std::uint32_t>(grain->bytes)};
+        entry = {entry.pick, static_cast<std::uint32_t>(symbols * symbol_bytes),
+                 static_cast<std::uint32_t>(grain->bytes)};
     }
     symbols += grain->symbols.size();
     versions = XXH32(&grain->version, sizeof grain->version, versions);

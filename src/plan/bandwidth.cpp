@@ -192,7 +192,8 @@ class TrafficCount {
     const auto paths = static_cast<Path>(live_paths_.size());
     const auto layers = static_cast<double>(output.initial.size());
     double copy_mbps = layers * cost_.mbps(picture_mbps / layers, paths, 1);
-    for (const SoundLevel& level : output.sound) copy_mbps += cost_.mbps(level_mbps(show_, output, level), paths, 1);
+    for (const SoundLevel& level : output.sound)
+      copy_mbps += cost_.mbps(level_mbps(show_, output, level), paths, 1);
     for (const Id replica : output.replicas) {
       for (const Delivery& delivery : output.deliveries) {
         const Id from = show_.nodes.at(replica).site;

@@ -199,7 +199,8 @@ void Receiver::report_level(MonoTime now, Id id, const Counts& counts, Status& s
   if (now < counts.unfit_until)
     status.alarm("sound_format", show().name_of(id), "Silence is on air: " + counts.unfit + ".");
   if (now < counts.lacking_until)
-    status.alarm("channels_missing", show().name_of(id), "Silence is on air in place of " + counts.lacking_channels + ".");
+    status.alarm("channels_missing", show().name_of(id),
+                 "Silence is on air in place of " + counts.lacking_channels + ".");
   const char* cause = kWordings.at(static_cast<std::size_t>(counts.last_trouble)).silence;
   if (now >= counts.trouble_until || cause == nullptr) return;
   if (show().is_at_venue(self().id)) return status.alarm("return_gaps", show().name_of(id), cause);

@@ -278,7 +278,8 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
 
 /// It is not faded, since two receivers that have lost different frames would fade differently.
 GrainPtr ReceiverWorker::cascade_grain(const Feed& feed) const {
-  if (feed.flow.essence != Essence::kSound || !show_->flows.contains(feed.id)) return feed.last_layers.front();
+  if (feed.flow.essence != Essence::kSound || !show_->flows.contains(feed.id))
+    return feed.last_layers.front();
   const Buffer both = SoundFader::for_cascade(sound_parts_[0], sound_parts_[1]);
   const auto version = static_cast<std::uint32_t>(XXH3_64bits(both.data(), both.size()));
   return both.empty() ? feed.last_layers.front() : make_grain(kit_.pool, version, {{both}});

@@ -32,7 +32,7 @@ struct PlayoutOutcome {
   std::string unfit;        ///< What was wrong with sound that came, and could not be played.
   FrameNumber frame = 0;
   bool is_silence = false;
-  Buffer sound;  ///< The grain of PCM that was handed on, while a desk wants it.
+  Buffer sound;                  ///< The grain of PCM that was handed on, while a desk wants it.
   std::string lacking_channels;  ///< Those of a shuffle that were silent, and should not have been.
 };
 

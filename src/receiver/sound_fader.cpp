@@ -7,7 +7,7 @@ namespace {
 
 std::vector<ChannelPick> picks_of(const SoundFrame& sound) {
   std::vector<ChannelPick> picks(sound.format.channels);
-  for (int channel = 0; ChannelPick& pick : picks) pick = sound.pick(channel++);
+  for (int channel = 0; ChannelPick & pick : picks) pick = sound.pick(channel++);
   return picks;
 }
 
@@ -30,7 +30,8 @@ SoundFader::Played SoundFader::play(SoundFormat format, std::size_t samples, Byt
   }
 
   if (last_sample_.size() != format.sample_bytes()) last_sample_.assign(format.sample_bytes(), 0);
-  std::vector<ChannelPick> picks = source != Id{} ? picks_of(*fresh) : std::vector<ChannelPick>(format.channels);
+  std::vector<ChannelPick> picks =
+      source != Id{} ? picks_of(*fresh) : std::vector<ChannelPick>(format.channels);
   picks_.resize(picks.size());
   const bool fades = picks != picks_ && format.is_pcm();
   if (source == Id{} || fades || !fresh->outgoing_samples.empty() || !fresh->picks.empty()) {
@@ -74,12 +75,13 @@ Buffer SoundFader::for_cascade(Bytes incoming, Bytes outgoing) {
 
 /// A straight line, which cannot clip, and is the same on every machine. Without the old sound it starts from
 /// that sound's last sample, held.
-void SoundFader::fade(SoundFormat format, int channel, std::span<std::uint8_t> samples, Bytes outgoing) const {
+void SoundFader::fade(SoundFormat format, int channel, std::span<std::uint8_t> samples,
+                      Bytes outgoing) const {
   const auto channels = static_cast<std::size_t>(format.channels);
   const std::size_t length = fade_samples(samples.size() / format.sample_bytes());
   for (std::size_t word = channel; word < length * channels; word += channels) {
-    const std::int64_t from = outgoing.empty() ? read_word(format, last_sample_, channel)
-                                               : read_word(format, outgoing, word);
+    const std::int64_t from =
+        outgoing.empty() ? read_word(format, last_sample_, channel) : read_word(format, outgoing, word);
     const std::int64_t change = read_word(format, samples, word) - from;
     const auto steps = static_cast<std::int64_t>(word / channels + 1);
     write_word(format, samples, word,

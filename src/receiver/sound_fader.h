@@ -8,8 +8,8 @@
 
 namespace framelock {
 
-/// Only a channel whose source changes is faded. It remembers nothing but the frame before. So a receiver that restarts makes the same samples as its twin
-/// from its second frame on.
+/// Only a channel whose source changes is faded. It remembers nothing but the frame before. So a receiver
+/// that restarts makes the same samples as its twin from its second frame on.
 class SoundFader {
  public:
   struct Played {

@@ -1,10 +1,10 @@
 #include "router/frame_job.h"
 
 #include "media/essence.h"
+#include "media/sound_bundle.h"
 #include "router/needs.h"
 #include "router/recipe.h"
 #include "show/shuffles.h"
-#include "media/sound_bundle.h"
 
 namespace framelock {
 namespace {
@@ -23,7 +23,8 @@ const Cut* known_cut(const CutList* cut_list, Id output, FrameNumber frame) {
 }
 
 /// For a frame that has a shuffle, or fades from one.
-Layers gather_shuffled(const Recipe& recipe, bool knows_before, const std::shared_ptr<SymbolPool>& pool, const auto& grain_of) {
+Layers gather_shuffled(const Recipe& recipe, bool knows_before, const std::shared_ptr<SymbolPool>& pool,
+                       const auto& grain_of) {
   // The grain is null if none of its sounds has come. The flag says that all have.
   const auto gather = [&](Id source, const std::vector<ChannelPick>& picks) {
     const std::set<Id> wanted = sounds_in(picks);
@@ -31,7 +32,9 @@ Layers gather_shuffled(const Recipe& recipe, bool knows_before, const std::share
     for (const Id sound : wanted) {
       if (GrainPtr grain = grain_of(sound)) sounds[sound] = std::move(grain);
     }
-    const GrainPtr grain = picks.empty() ? grain_of(source) : sounds.empty() && !wanted.empty() ? nullptr : bundle_sounds(pool, source, picks, sounds);
+    const GrainPtr grain = picks.empty()                       ? grain_of(source)
+                           : sounds.empty() && !wanted.empty() ? nullptr
+                                                               : bundle_sounds(pool, source, picks, sounds);
     return std::pair(grain, grain && sounds.size() == wanted.size());
   };
   const Id own = recipe.flows.front();
@@ -43,7 +46,7 @@ Layers gather_shuffled(const Recipe& recipe, bool knows_before, const std::share
                 .lacks_outgoing = !is_outgoing_whole,
                 .may_vary = !is_whole || !is_outgoing_whole || !knows_before,
                 .lacks_channels = !is_whole,
-.lacks_own_sound = !is_whole && sounds_in(recipe.picks).contains(own) && !grain_of(own)};
+                .lacks_own_sound = !is_whole && sounds_in(recipe.picks).contains(own) && !grain_of(own)};
   // Receivers prefer the copy that has more layers, so one that lacks less gets more.
   if (is_whole) layers.grains.resize(layers.may_vary ? 3 : 4, silence);
   return layers;

@@ -158,7 +158,8 @@ ShowTime OutputSender::work_on(ShowTime now, const RouterPlan& plan, const Frame
     // It may have been cut away from because it is dead, so the new sound does not wait to the last for it.
     if (layers.lacks_outgoing && now < job.timeline.overdue()) return job.timeline.overdue();
     // A shuffle's other channels must not be lost by waiting to the very last for a dead sound.
-    if (const ShowTime enough = job.timeline.due() - FrameTimeline::kRouterHandling; layers.lacks_channels && now < enough)
+    if (const ShowTime enough = job.timeline.due() - FrameTimeline::kRouterHandling;
+        layers.lacks_channels && now < enough)
       return enough;
     if (!layers.missing && !lacking.now.empty()) join_and_send(now, job, layers, lacking.now, progress);
   }

@@ -17,7 +17,8 @@ Recipe recipe_of(const Show& show, Id flow, const Cut& cut, const Cut& before) {
     const Output& then = settings.outputs.at(config.output);
     const Id sound = sound_on(settings, then, of.cameras, config.level);
     // With no sound to follow, a level's `channels` may still name others.
-    return std::pair(sound != Id{} ? sound : then.sound[config.level].shuffle, picks_on(settings, then, of.cameras, config.level));
+    return std::pair(sound != Id{} ? sound : then.sound[config.level].shuffle,
+                     picks_on(settings, then, of.cameras, config.level));
   };
   auto now = sound_of(cut);
   auto outgoing = sound_of(before);

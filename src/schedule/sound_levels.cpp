@@ -24,7 +24,8 @@ Id sound_on(const Show& show, const Output& output, const Sources& sources, std:
   return config.follow == Follow::kPicture ? camera->sound : Id{};
 }
 
-std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources, std::size_t level) {
+std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources,
+                                  std::size_t level) {
   if (show.shuffles.empty()) return {};
   Id own = sound_on(show, output, sources, level);
   const Shuffle* shuffle = lookup(show.shuffles, own);
@@ -39,8 +40,10 @@ std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const 
   const Shuffle* initial = lookup(show.shuffles, own);
   for (ChannelPick& pick : picks) {
     if (pick.sound != kFollow) continue;
-    pick = initial != nullptr && pick.channel < std::ssize(initial->channels) ? initial->channels[pick.channel]
-           : own != Id{} ? ChannelPick{own, pick.channel} : ChannelPick{};
+    pick = initial != nullptr && pick.channel < std::ssize(initial->channels)
+               ? initial->channels[pick.channel]
+           : own != Id{} ? ChannelPick{own, pick.channel}
+                         : ChannelPick{};
   }
   return picks;
 }

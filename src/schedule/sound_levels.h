@@ -13,7 +13,8 @@ Sources initial_sources(const Output& output);
 /// The Sound or Shuffle on one of its sound levels. None means silence: there is no such sound to follow.
 Id sound_on(const Show& show, const Output& output, const Sources& sources, std::size_t level);
 /// Where each of that level's channels then comes from. Empty if it carries a sound as it is.
-std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources, std::size_t level);
+std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources,
+                                  std::size_t level);
 /// The flow of data that goes with its picture, if there is one.
 Id data_on(const Show& show, const Sources& sources);
 
@@ -25,7 +26,8 @@ class Followers {
 
   /// None unless it is a camera.
   std::vector<Id> of(Id source) const;
-  /// The initial sounds of levels that follow nothing, all levels' fallbacks, and what shuffles name. They are always warm.
+  /// The initial sounds of levels that follow nothing, all levels' fallbacks, and what shuffles name. They
+  /// are always warm.
   const std::set<Id>& standing() const { return standing_; }
 
  private:

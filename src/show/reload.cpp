@@ -232,7 +232,9 @@ bool loses_source(const Show& running, const Show& next, const Output& was, cons
   return std::ranges::any_of(production.venues, loses_venue) ||
          std::ranges::any_of(was.fallback.sources, loses_still) ||
          changes_shuffles(running, next, was.production) ||
-         !std::ranges::equal(was.sound, std::span(output.sound).first(std::min(was.sound.size(), output.sound.size())), {}, &SoundLevel::shuffle, &SoundLevel::shuffle);
+         !std::ranges::equal(was.sound,
+                             std::span(output.sound).first(std::min(was.sound.size(), output.sound.size())),
+                             {}, &SoundLevel::shuffle, &SoundLevel::shuffle);
 }
 
 bool loses_level(const Output& was, const Output& output) {

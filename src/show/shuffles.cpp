@@ -17,7 +17,8 @@ int channel_number(std::string_view text) {
 }
 
 /// One entry of `channels`: 3, "3-4", "lyon/mix:3", "lyon/mix:3-4" or "silence".
-void read_picks(const Show& show, const Setting& entry, const Production& production, std::vector<ChannelPick>& picks) {
+void read_picks(const Show& show, const Setting& entry, const Production& production,
+                std::vector<ChannelPick>& picks) {
   const std::string text = entry.is_number() ? std::to_string(entry.count(1, kMaxChannels)) : entry.text();
   if (text == "silence") return picks.push_back({});
   const std::size_t colon = text.rfind(':');
@@ -25,7 +26,8 @@ void read_picks(const Show& show, const Setting& entry, const Production& produc
   const int first = channel_number(range.substr(0, range.find('-')));
   const int last = channel_number(range.substr(range.find('-') + 1));
   if (first < 1 || last < first || last > kMaxChannels)
-    entry.fail(R"(expected channels such as 3, "3-4", "lyon/mix:3", "lyon/mix:3-4" or "silence", counted from 1)");
+    entry.fail(
+        R"(expected channels such as 3, "3-4", "lyon/mix:3", "lyon/mix:3-4" or "silence", counted from 1)");
   Id from = kFollow;
   if (colon != std::string::npos) {
     const Sound* sound = find_sound(show, text.substr(0, colon));
@@ -55,7 +57,8 @@ const Shuffle& add_shuffle(Draft& draft, const Setting& channels, Shuffle shuffl
 void read_shuffles(Draft& draft, const Setting& tables, const Production& production) {
   for (const NamedEntry& entry : read_entries(production.name, tables.left_out(), tables, "", kMaxShuffles)) {
     add_shuffle(draft, entry.table["channels"],
-                {draft.claim(entry.name, entry.first_name(production.name), entry.named_at), entry.name, production.id});
+                {draft.claim(entry.name, entry.first_name(production.name), entry.named_at), entry.name,
+                 production.id});
   }
 }
 
@@ -79,7 +82,8 @@ std::set<Id> sounds_in(const std::vector<ChannelPick>& picks) {
 
 int own_channels(const Shuffle& shuffle) {
   int count = 0;
-  for (const ChannelPick& pick : shuffle.channels) count = std::max(count, pick.sound == kFollow ? pick.channel + 1 : 0);
+  for (const ChannelPick& pick : shuffle.channels)
+    count = std::max(count, pick.sound == kFollow ? pick.channel + 1 : 0);
   return count;
 }
 
@@ -87,7 +91,9 @@ std::string describe_picks(const Show& show, const std::vector<ChannelPick>& pic
   std::vector<std::string> runs;
   for (auto first = picks.begin(), last = first; first != picks.end(); first = ++last) {
     while (last + 1 != picks.end() && last[1] == ChannelPick{last->sound, last->channel + 1}) ++last;
-    runs.push_back(first->sound == Id{} ? "silence" : fmt::format("{}:{}", show.name_of(first->sound), first->channel + 1));
+    runs.push_back(first->sound == Id{}
+                       ? "silence"
+                       : fmt::format("{}:{}", show.name_of(first->sound), first->channel + 1));
     if (last != first) runs.back() += fmt::format("-{}", last->channel + 1);
   }
   return fmt::to_string(fmt::join(runs, "; "));
@@ -116,7 +122,8 @@ std::optional<std::string> why_unfit(const Show& show, const SoundLevel& level, 
 std::vector<const Shuffle*> shuffles_for(const Show& show, const Output& output, const SoundLevel& level) {
   std::vector<const Shuffle*> fitting;
   for (const auto& [id, shuffle] : show.shuffles) {
-    if (shuffle.is_of_a_level ? id == level.shuffle || id == level.initial : shuffle.production == output.production && !why_unfit(show, level, shuffle))
+    if (shuffle.is_of_a_level ? id == level.shuffle || id == level.initial
+                              : shuffle.production == output.production && !why_unfit(show, level, shuffle))
       fitting.push_back(&shuffle);
   }
   std::ranges::sort(fitting, {}, &Shuffle::name);
@@ -126,7 +133,8 @@ std::vector<const Shuffle*> shuffles_for(const Show& show, const Output& output,
 bool changes_shuffles(const Show& running, const Show& next, Id production) {
   return std::ranges::any_of(running.shuffles, [&](const auto& entry) {
     const Shuffle* same = lookup(next.shuffles, entry.first);
-    return entry.second.production == production && (same == nullptr || same->channels != entry.second.channels);
+    return entry.second.production == production &&
+           (same == nullptr || same->channels != entry.second.channels);
   });
 }
 
@@ -136,7 +144,8 @@ double level_mbps(const Show& show, const Output& output, const SoundLevel& leve
   if (shuffles.empty()) return most;
   double largest = 0;
   for (const Id venue : show.productions.at(output.production).venues) {
-    for (const Id sound : show.sites.at(venue).sounds) largest = std::max(largest, show.sounds.at(sound).format.mbps());
+    for (const Id sound : show.sites.at(venue).sounds)
+      largest = std::max(largest, show.sounds.at(sound).format.mbps());
   }
   for (const Shuffle* shuffle : shuffles) {
     double mbps = own_channels(*shuffle) > 0 ? largest : 0;

@@ -106,11 +106,13 @@ SoundLevel read_level(Draft& draft, const Setting& table, const std::vector<Id>&
   const Show& show = draft.show;
   SoundLevel level{.format = read_format(table["format"])};
   if (table["channels"])
-    read_level_channels(draft, table["channels"], output, fmt::format("/sound{}", output.sound.size() + 1), level);
+    read_level_channels(draft, table["channels"], output, fmt::format("/sound{}", output.sound.size() + 1),
+                        level);
   read_spares(show, table["fallback"], venues, level);
   if (level.initial != Id{}) {
     for (const char* key : {"follow", "initial"}) {
-      if (table[key]) table[key].fail("is of no use, since `channels` has no bare number to pick from that sound");
+      if (table[key])
+        table[key].fail("is of no use, since `channels` has no bare number to pick from that sound");
     }
     level.follow = Follow::kNothing;
     return level;
@@ -121,7 +123,8 @@ SoundLevel read_level(Draft& draft, const Setting& table, const std::vector<Id>&
   if (level.follow == Follow::kNothing) {
     const Shuffle* shuffle = lookup_named(show.shuffles, table["initial"].text());
     if (shuffle != nullptr && own_channels(*shuffle) > 0)
-      table["initial"].fail(shuffle->name + " has bare numbers, and this level has no sound of its own for them");
+      table["initial"].fail(shuffle->name +
+                            " has bare numbers, and this level has no sound of its own for them");
     level.initial = shuffle != nullptr && shuffle->production == output.production
                         ? require_fit(show, table["initial"], *shuffle, level)
                         : read_usable_sound(show, table["initial"], venues, level);

@@ -18,14 +18,16 @@ Mistake check_sounds(const Show& show, const Production& production, const Outpu
     if (id == kNotNamed || id == kFollow) continue;
     const Sound* sound = lookup(show.sounds, id);
     const Shuffle* shuffle = lookup(show.shuffles, id);
-    if (sound == nullptr && shuffle == nullptr) return fmt::format("{}: there is no sound {}", output.name, show.name_of(id));
+    if (sound == nullptr && shuffle == nullptr)
+      return fmt::format("{}: there is no sound {}", output.name, show.name_of(id));
     if (sound != nullptr && std::ranges::count(production.venues, sound->venue) == 0)
       return fmt::format("{}: {} is at a venue that {} does not use", output.name, sound->name,
                          production.name);
     if (shuffle != nullptr && (shuffle->production != production.id || shuffle->is_of_a_level))
       return fmt::format("{}: {} is not a shuffle of {}", output.name, shuffle->name, production.name);
     const SoundLevel& config = output.sound[level];
-    if (const auto cause = sound != nullptr ? why_unfit(show, config, *sound) : why_unfit(show, config, *shuffle)) {
+    if (const auto cause =
+            sound != nullptr ? why_unfit(show, config, *sound) : why_unfit(show, config, *shuffle)) {
       return fmt::format("{}: its sound level {} is {}, but {}", output.name, level + 1,
                          config.format.to_string(), *cause);
     }

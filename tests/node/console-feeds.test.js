@@ -12,9 +12,11 @@ let browser;
 
 before(async () => {
   show.write({
-    venues: { v1: `camera = [{ name = "cam1", rtp = "${show.ip}:5004", ${JPEG} }]
+    venues: {
+      v1: `camera = [{ name = "cam1", rtp = "${show.ip}:5004", ${JPEG} }]
  sound = [{ name = "mix", format = "L24/48000/8", test_tone = true },
- { name = "voice", format = "L16/48000/1", test_tone = true }]` },
+ { name = "voice", format = "L16/48000/1", test_tone = true }]`,
+    },
     productions: `[[production]]\nname = "world"
       shuffle = { name = "voice", channels = ["v1/voice:1", "silence"] }
       [[production.output]]\nname = "main"\n${JPEG}
@@ -36,20 +38,28 @@ test("a level is cut to a shuffle, and the as-run log has its channels, also whe
   const tab = await new Tab(await browser.newPage()).open(`${show.url}/#token=${show.token}`);
   await tab.says("#levels", /Sound 1 follows.*v1\/mix/);
   await tab.page.click("#levels .level");
-  assert.deepEqual(await tab.page.locator("#sounds button").allTextContents(), ["Follow", "world/voice", "v1/mix"]);
+  assert.deepEqual(await tab.page.locator("#sounds button").allTextContents(), [
+    "Follow",
+    "world/voice",
+    "v1/mix",
+  ]);
   await tab.page.click("#sounds [value='world/voice']");
   await tab.says("#levels", /Sound 1 BREAKAWAY.*world\/voice/);
-  assert.match(show.run("take", "--desk", show.url, "--sound", "world/main", "v1/voice").stderr, /v1\/voice has no channel 4/);
+  assert.match(
+    show.run("take", "--desk", show.url, "--sound", "world/main", "v1/voice").stderr,
+    /v1\/voice has no channel 4/,
+  );
 
   fs.writeFileSync(show.file, fs.readFileSync(show.file, "utf8").replace('"silence"', "8"));
-  show.succeed("apply", show.file, "--yes", "--desk", show.url);
+  show.succeed("apply", show.file, "--desk", show.url);
+  await eventually(async () => (await show.call("/v1/as-run")).body.cuts.length >= 2);
+  show.succeed("take", "--desk", show.url, "--sound", "world/main", "follow");
   /** @type {{heard: string[]}[]} */
   let cuts = [];
   await eventually(async () => (cuts = (await show.call("/v1/as-run")).body.cuts).length >= 3);
-  assert.deepEqual(cuts.flatMap(({ heard }) => heard), [
-    "v1/mix [v1/mix:3-4]",
-    "world/voice [v1/voice:1; silence]",
-    "world/voice [v1/voice:1; v1/mix:8]",
-  ]);
+  assert.deepEqual(
+    cuts.flatMap(({ heard }) => heard),
+    ["world/voice [v1/voice:1; silence]", "world/voice [v1/voice:1; v1/mix:8]", "v1/mix [v1/mix:3-4]"],
+  );
   assert.equal((await show.call("/v1/as-run?camera=world/voice")).body.cuts.length, 2);
 });

@@ -77,12 +77,13 @@ TEST_P(Fader, SaysWhatItCouldNotPlay) {
 }
 
 TEST_P(Fader, AShuffleOfACascadeMakesTheSameFadeAtACutUpstream) {
-  const auto pool = std::make_shared<SymbolPool>(1280, 1 << 22);
+  const auto pool = std::make_shared<SymbolPool>(1280, 0, 1 << 24);
   const auto shuffled = [&](const Buffer& upstream) {
     constexpr Id kCascade{3};
     Buffer grain;
     bundle_sounds(pool, Id{4}, std::vector<ChannelPick>(GetParam().channels, {kCascade, 0}),
-                  {{kCascade, make_grain(pool, 0, {{upstream}})}})->copy_to(grain);
+                  {{kCascade, make_grain(pool, 0, {{upstream}})}})
+        ->copy_to(grain);
     for (std::size_t length = 0; length < grain.size(); length += 97) {
       Buffer cut_short(grain.begin(), grain.begin() + static_cast<std::ptrdiff_t>(length));
       EXPECT_TRUE(!pick_channels(cut_short, GetParam().encoding, kSamples).empty() || !read_sound(cut_short));
@@ -91,7 +92,8 @@ TEST_P(Fader, AShuffleOfACascadeMakesTheSameFadeAtACutUpstream) {
     return grain;
   };
   play(shuffled(steady(kOne, 1920)));
-  EXPECT_EQ(play(shuffled(SoundFader::for_cascade(steady(kOther, -19200), steady(kOne, 3840)))), ramp(3840, -19200));
+  EXPECT_EQ(play(shuffled(SoundFader::for_cascade(steady(kOther, -19200), steady(kOne, 3840)))),
+            ramp(3840, -19200));
   EXPECT_EQ(play(SoundFader::for_cascade(steady(kOne, 0), shuffled(steady(kOther, 1920)))), ramp(1920, 0));
 }
 

@@ -47,7 +47,8 @@ TEST(ShufflesInTheShowFile, EachMistakeIsNamed) {
 
 class AShuffledLevel : public testing::Test {
  protected:
-  const ShowPtr show = parse_show(show_with(R"(format = "L24/48000/2", follow = "venue", channels = [1, 1])"));
+  const ShowPtr show =
+      parse_show(show_with(R"(format = "L24/48000/2", follow = "venue", channels = [1, 1])"));
   const Production& world = show->productions.at(id_of("world"));
   const Output& output = show->outputs.at(id_of("world/out1"));
 };
@@ -71,7 +72,8 @@ TEST_F(AShuffledLevel, GivesTallyToEachOfThose) {
   view.outputs[output.id].cuts[7].cameras = {id_of("v1/cam1"), id_of("world/split")};
   Routing routing;
   add_routing(*show, world, view, routing);
-  EXPECT_THAT(names(*show, routing.at(output.sound[0].flow).program.at(7)), testing::UnorderedElementsAre("v1/mix", "v1/a:b"));
+  EXPECT_THAT(names(*show, routing.at(output.sound[0].flow).program.at(7)),
+              testing::UnorderedElementsAre("v1/mix", "v1/a:b"));
 }
 
 }  // namespace

@@ -106,13 +106,16 @@ TEST_F(Levels, OneThatIsBrokenAwayCannotMoveChangeOrGoOnAirOrOff) {
 TEST_F(Levels, AShuffleThatIsOnAirCanChangeButNotGoOrCeaseToFit) {
   const auto change_shuffle = [&](std::string_view channels) {
     const std::string shuffle = fmt::format(R"(shuffle = {{ name = "mono", channels = [{}] }})", channels);
-    return apply_text(studio, replaced(with({stands_on(2), kFollows}), R"(name = "home")", "name = \"home\"\n" + shuffle), Insistence::kAsk);
+    return apply_text(
+        studio, replaced(with({stands_on(2), kFollows}), R"(name = "home")", "name = \"home\"\n" + shuffle),
+        Insistence::kAsk);
   };
   ASSERT_EQ(change_shuffle("1, 1").result, ApplyResult::kApplied);
   ASSERT_EQ(studio.press(Take{{{kOutput, {kNotNamed, id_of("home/mono")}}}}).result, Result::kAck);
   EXPECT_EQ(change_shuffle("2, 2").result, ApplyResult::kApplied);
   EXPECT_THAT(change_shuffle("1").objections, ElementsAre(HasSubstr("home/mono is on air on home/out1")));
-  EXPECT_THAT(change_to({stands_on(2), kFollows}).objections, ElementsAre(HasSubstr("cannot be removed yet")));
+  EXPECT_THAT(change_to({stands_on(2), kFollows}).objections,
+              ElementsAre(HasSubstr("cannot be removed yet")));
   restart(studio);
   EXPECT_THAT(on_air(), ElementsAre(id_of("v1/cam1"), id_of("home/mono"), kFollow));
 }

@@ -323,7 +323,8 @@ class Shuffles : public SoundLevels {
     std::map<std::string, std::vector<int>> tones{{"silence", std::vector<int>(samples)}};
     for (const auto& [id, sound] : show->sounds) {
       for (int channel = 0; channel < sound.format.channels; ++channel)
-        tones[fmt::format("{}:{}", sound.name, channel + 1)] = words_of(TestTone(sound).grain(show->rate, frame), channel);
+        tones[fmt::format("{}:{}", sound.name, channel + 1)] =
+            words_of(TestTone(sound).grain(show->rate, frame), channel);
     }
     std::vector<std::string> found(show->outputs.at(kOutput).sound[level].format.channels);
     for (int channel = 0; channel < std::ssize(found); ++channel) {
@@ -339,7 +340,9 @@ class Shuffles : public SoundLevels {
 
   void expect_twins_alike_from(FrameNumber first) {
     for (FrameNumber frame = first; frame < present() - 20; ++frame) {
-      const auto leg = [&](const char* twin) { return lookup(tapes.at(twin).tracks.at({Essence::kSound, 0}), frame); };
+      const auto leg = [&](const char* twin) {
+        return lookup(tapes.at(twin).tracks.at({Essence::kSound, 0}), frame);
+      };
       const Tape::Frame* one = leg("madrid/receiver");
       const Tape::Frame* other = leg("madrid/receiver2");
       ASSERT_TRUE(one != nullptr && other != nullptr) << frame - first;
@@ -351,10 +354,13 @@ class Shuffles : public SoundLevels {
 TEST_F(Shuffles, ALevelPicksFromWhatItFollowsAndFromAnyOtherSound) {
   const FrameNumber cut = take({id_of("v1/cam4")});
   EXPECT_THAT(channels(cut - 1), ElementsAre("v1/cam1/sound:2", "v1/cam1/sound:1", "v2/voice:1", "silence"));
-  EXPECT_THAT(channels(cut), ElementsAre("to v1/cam4/sound:2", "to v1/cam4/sound:1", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(cut),
+              ElementsAre("to v1/cam4/sound:2", "to v1/cam4/sound:1", "v2/voice:1", "silence"));
   EXPECT_THAT(channels(cut, 1), ElementsAre("v1/voice:1", "v1/voice:1"));
-  EXPECT_THAT(channels(take({id_of("v1/cam3")})), ElementsAre("to silence", "to silence", "v2/voice:1", "silence"));
-  EXPECT_THAT(channels(take({kNotNamed, id_of("v2/mix")})), ElementsAre("to v2/mix:2", "to v2/mix:1", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(take({id_of("v1/cam3")})),
+              ElementsAre("to silence", "to silence", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(take({kNotNamed, id_of("v2/mix")})),
+              ElementsAre("to v2/mix:2", "to v2/mix:1", "v2/voice:1", "silence"));
 }
 
 TEST_F(Shuffles, OneIsCutToOnItsFrameWithNoWaitAndLeavesLikeChannelsAlone) {
@@ -362,13 +368,15 @@ TEST_F(Shuffles, OneIsCutToOnItsFrameWithNoWaitAndLeavesLikeChannelsAlone) {
   const FrameNumber cut = take({kNotNamed, id_of("world/wide"), id_of("world/mute")});
   EXPECT_LT(cut, pressed) << "it was captured before the take";
   EXPECT_THAT(channels(cut - 1), ElementsAre("v1/cam1/sound:2", "v1/cam1/sound:1", "v2/voice:1", "silence"));
-  EXPECT_THAT(channels(cut), ElementsAre("v1/cam1/sound:2", "to v1/cam4/sound:7", "to v1/cam4/sound:8", "to v2/mix:1"));
+  EXPECT_THAT(channels(cut),
+              ElementsAre("v1/cam1/sound:2", "to v1/cam4/sound:7", "to v1/cam4/sound:8", "to v2/mix:1"));
   EXPECT_THAT(channels(cut, 1), ElementsAre("to silence", "to silence"));
   EXPECT_FALSE(played(Essence::kSound, cut + 1, 1).repeat);
   EXPECT_THAT(channels(take({id_of("v2/cam1")})),
               ElementsAre("to v2/cam1/sound:2", "v1/cam4/sound:7", "v1/cam4/sound:8", "v2/mix:1"));
   const FrameNumber back = take({kNotNamed, kFollow, id_of("v1/mix")});
-  EXPECT_THAT(channels(back), ElementsAre("v2/cam1/sound:2", "to v2/cam1/sound:1", "to v2/voice:1", "to silence"));
+  EXPECT_THAT(channels(back),
+              ElementsAre("v2/cam1/sound:2", "to v2/cam1/sound:1", "to v2/voice:1", "to silence"));
   EXPECT_THAT(channels(back, 1), ElementsAre("to v1/mix:1", "to v1/mix:2"));
   expect_twins_alike_from(pressed - 20);
 }
@@ -382,7 +390,8 @@ TEST_F(Shuffles, ADeadSoundCostsOnlyItsOwnChannelsAndADeadReplicaNone) {
   std::vector<std::string> voice;
   for (FrameNumber frame = first; frame < present() - 20; ++frame) {
     const std::vector<std::string> all = channels(frame);
-    ASSERT_THAT(all, ElementsAre("v1/cam1/sound:2", "v1/cam1/sound:1", testing::_, "silence")) << frame - first;
+    ASSERT_THAT(all, ElementsAre("v1/cam1/sound:2", "v1/cam1/sound:1", testing::_, "silence"))
+        << frame - first;
     if (voice.empty() || voice.back() != all[2]) voice.push_back(all[2]);
   }
   EXPECT_THAT(voice, ElementsAre("v2/voice:1", "to silence", "silence"));
@@ -400,7 +409,8 @@ class ShufflesWithAFallback : public Shuffles {
 TEST_F(ShufflesWithAFallback, ALiveChannelDoesNotHoldADeadCamerasSoundOnAir) {
   machine("v1").cameras_off = {id_of("v1/cam1")};
   world.run_for(3s);
-  EXPECT_THAT(channels(present() - 20), ElementsAre("v2/cam1/sound:2", "v2/cam1/sound:1", "v2/voice:1", "silence"));
+  EXPECT_THAT(channels(present() - 20),
+              ElementsAre("v2/cam1/sound:2", "v2/cam1/sound:1", "v2/voice:1", "silence"));
 }
 
 class WithAFallback : public SoundLevels {

@@ -150,7 +150,8 @@ std::vector<AsRunApi::Doubt> AsRunApi::doubts_in(const AsRunSearch& search, cons
       doubts.push_back({"output", output.name, {.productions = sights, .outputs = {output}}});
   }
   for (const NameOfTheDay& source : search.sources) {
-    if (!has(show.cameras, source.name) && !has(show.sounds, source.name) && !has(show.stills, source.name) && !has(show.shuffles, source.name))
+    if (!has(show.cameras, source.name) && !has(show.sounds, source.name) && !has(show.stills, source.name) &&
+        !has(show.shuffles, source.name))
       doubts.push_back({"camera", source.name, {.productions = sights, .sources = {source}}});
   }
   for (const std::string& name : search.operators) {

@@ -7,8 +7,8 @@
 #include "plan/budget.h"
 #include "schedule/fallback.h"
 #include "schedule/sound_levels.h"
-#include "time/timecode.h"
 #include "show/shuffles.h"
+#include "time/timecode.h"
 
 namespace framelock {
 namespace {

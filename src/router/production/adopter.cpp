@@ -13,7 +13,8 @@ constexpr std::size_t kMostShows = 6;
 
 bool knows(const Show& show, Id output, const Sources& sources) {
   return show.outputs.contains(output) && std::ranges::all_of(named_sources(sources), [&](Id source) {
-           return show.flows.contains(source) || show.stills.contains(source) || show.shuffles.contains(source);
+           return show.flows.contains(source) || show.stills.contains(source) ||
+                  show.shuffles.contains(source);
          });
 }
 

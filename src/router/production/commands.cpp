@@ -299,7 +299,7 @@ JudgedCommand PendingCommands::judge(MonoTime now, const Production& production,
       }
       if (const Shuffle* shuffle = lookup(show.shuffles, id)) {
         judged.carried.push_back(id);
-        for (const Id sound : sounds_in(shuffle->channels)) 
+        for (const Id sound : sounds_in(shuffle->channels))
           outlook_.warn_of(now, production, show.flows.at(sound), judged.warnings);
         continue;
       }

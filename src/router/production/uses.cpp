@@ -49,10 +49,12 @@ class OutputChange {
                           std::vector<std::string>& objections) const {
     for (std::size_t level = 0; level < was_.sound.size(); ++level) {
       std::set<Id> sounds = sounds_in(picks_on(running_, was_, sources, level));
-      if (sound_entry(was_, sources, level, kFollow) == kFollow) sounds.insert(sound_on(running_, was_, sources, level));
+      if (sound_entry(was_, sources, level, kFollow) == kFollow)
+        sounds.insert(sound_on(running_, was_, sources, level));
       for (const Id sound : sounds) {
         const Shuffle* shuffle = lookup(running_.shuffles, sound);
-        if (sound != Id{} && (shuffle == nullptr || !shuffle->is_of_a_level) && !may_use(next_, next_.productions.at(was_.production), sound))
+        if (sound != Id{} && (shuffle == nullptr || !shuffle->is_of_a_level) &&
+            !may_use(next_, next_.productions.at(was_.production), sound))
           objections.push_back(removal_refusal(running_, next_, was_, sound, how));
       }
     }
