@@ -50,8 +50,8 @@ The applier, and not the catalogue, works out which productions to ask, and sign
 - **"All that is on air can object."** In random show 11 a file was refused over a camera that a forced file had just removed, and that was waiting for its cut.
 - **"A link that is up tells of its peer's version."** A link that nobody keeps stays up for some seconds with no probe, and raised a false `show_differs` in shows 6 and 23.
 - **"Only routers need a version before it is adopted."** Show 20, which had no fault, repeated a frame of an output just after a camera was added. The guess was a take of that camera
-  before its gateway had the version, so adoption now waits for gateways too. The same frame is still lost, and the cause is not traced. The next guess is that a take which waits for the version
-  is promised a frame by when it arrived, before the gateway had begun to keep that camera's frames.
+  before its gateway had the version, so adoption now waits for the gateways of new sources. The same frame was still lost, and one in show 16. A take that had waited for the version
+  was promised a frame by when it arrived, before the gateway had begun to keep that camera's frames. Such a take now lands no sooner than the version's frame, and both shows pass.
 - The checker's first wrong frame, in show 11, was the instrument's: a receiver records a camera by name, and had none for the one that had just been removed.
 
 ## What it costs

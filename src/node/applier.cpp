@@ -7,6 +7,7 @@ namespace framelock {
 
 Applier::Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done)
     : node_(node),
+      is_off_air_(file.approval.is_off_air),
       request_{file.approval.follows, digest, node.versions().parts().shelf().put(std::move(file), held_)},
       done_(std::move(done)),
       began_(now),
@@ -18,8 +19,13 @@ Applier::Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, 
 void Applier::hear(MonoTime now, Id router, const ApplyReply& reply) {
   if (answer_ || reply.file != request_.file.key() || std::ranges::count(node_.show().catalogue, router) == 0)
     return;
-  answer_ = reply.answer;
-  if (answer_->result == ApplyResult::kApplied) adoptions_.emplace(node_, now, answer_->version);
+  settle(now, reply.answer);
+}
+
+/// This node may restart for a file that is applied off air, so that answer waits for no frame.
+void Applier::settle(MonoTime now, const ApplyAnswer& answer) {
+  answer_ = answer;
+  if (answer.result == ApplyResult::kApplied && !is_off_air_) adoptions_.emplace(node_, now, answer.version);
 }
 
 void Applier::hear(MonoTime /*now*/, Id router, const AdoptionReply& reply) {
@@ -27,6 +33,10 @@ void Applier::hear(MonoTime /*now*/, Id router, const AdoptionReply& reply) {
 }
 
 std::optional<MonoTime> Applier::poll(MonoTime now) {
+  // The version that puts the file in force may get here before the catalogue's answer.
+  if (const VersionListing& newest = node_.versions().newest();
+      !answer_ && is_off_air_ && newest.number > request_.follows && newest.file.key() == request_.file.key())
+    settle(now, {ApplyResult::kApplied, newest.number});
   const auto wake = !answer_ ? ask_catalogue(now) : adoptions_ ? ask_for_frames(now) : std::nullopt;
   if (!wake) done_(answer_.value_or(ApplyAnswer{}));
   return wake;

@@ -22,10 +22,12 @@ class Applier {
   std::optional<MonoTime> poll(MonoTime now);
 
  private:
+  void settle(MonoTime now, const ApplyAnswer& answer);
   std::optional<MonoTime> ask_catalogue(MonoTime now);
   std::optional<MonoTime> ask_for_frames(MonoTime now);
 
   Node& node_;
+  bool is_off_air_;
   Parts held_;
   ApplyRequest request_;
   Done done_;

@@ -302,7 +302,7 @@ TEST(AsRunLog, TheFileOfARouterThatIsNoReplicaDoesNotSayWhatWasHeard) {
   const ShowPtr next = with_initial_sound(studio, "v1/cam4");
   for (const Id replica : next->outputs.at(kOutput).replicas)
     studio.cluster.machine(replica).node()->reload(studio.as_version(next));
-  studio.world.run_for(4s);  // They wait for the third.
+  studio.world.run_for(1s);
   studio.press(Take{to(2)});
   studio.world.run_for(1s);
   EXPECT_EQ(fetch(studio, {}).cuts.back().sounds().back().name, "v1/cam4/sound");

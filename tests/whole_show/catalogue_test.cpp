@@ -46,12 +46,32 @@ TEST(Catalogue, AFileThatOnlyAddsIsOneVersionAtEveryNodeAndCostsNoFrame) {
 
 TEST(Catalogue, ANewCameraCanBeTakenAsSoonAsTheDeskHasIt) {
   Studio studio;
-  machine_of(studio, "a/r3").node()->set_on_version([](const VersionPtr& /*version*/) {});
+  const Id replica = studio.show->outputs.at(kOutput).replicas[0];
+  studio.cluster.machine(replica).node()->set_on_version([](const VersionPtr& /*version*/) {});
   begin_apply(studio, with_camera(text_at(studio), 5));
   studio.world.run_until([&] { return version_at(studio, "a/desk") == 2; }, 5s);
   studio.world.run_for(2500ms);  // The other two are still waiting for the third.
   EXPECT_EQ(studio.press(Take{to(2)}).reason, Reason::kNone);
   EXPECT_EQ(studio.press(Preview{to(5)}).reason, Reason::kNone);
+}
+
+TEST(Catalogue, ATakeOfANewCameraLosesNoFrameHoweverLateItsGatewayHasTheVersion) {
+  for (const std::string carry : {"needed", "all"}) {
+    Studio studio;
+    const std::string text = replaced(text_at(studio), R"(carry = "needed")", "carry = \"" + carry + '"');
+    apply_text(studio, text);
+    Node& gateway = *machine_of(studio, "v1").node();
+    gateway.set_on_version([&](const VersionPtr& version) {
+      studio.world.after(500ms, [&, version] { gateway.reload(studio.cluster.engineer().read(*version)); });
+    });
+    const FrameNumber first = studio.leaving_in(0s);
+    const std::uint64_t next = version_at(studio, "a/desk") + 1;
+    begin_apply(studio, with_camera(text, 5));
+    studio.world.run_until([&] { return version_at(studio, "a/desk") == next; }, 5s);
+    const Answer take = studio.press(Take{to(5)});
+    EXPECT_EQ(studio.shown(take.frame + 25), studio.show->name_of(id_of("v1/cam5"))) << carry;
+    EXPECT_EQ(repeats_from(studio, first), 0) << carry;
+  }
 }
 
 TEST(Catalogue, TheFileInForceMakesNoNewVersion) {

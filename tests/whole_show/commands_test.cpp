@@ -174,7 +174,7 @@ TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
   studio.cluster.apply(id_of("a/desk"), studio.desk().version()->file.text, Insistence::kOrderCatalogue,
                        [](const ApplyAnswer& /*answer*/) {});
   studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
-  EXPECT_EQ(studio.shown(studio.leaving_in(3s)), "v1/cam2");
+  EXPECT_EQ(studio.shown(studio.leaving_in(2s)), "v1/cam2");
 }
 
 TEST(Commands, ScheduleThatWrongClocksLeftInTheFutureRaisesAnAlarm) {

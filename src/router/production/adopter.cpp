@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "router/needs.h"
 #include "router/production/cold_frames.h"
 #include "router/production/uses.h"
 
@@ -57,19 +58,25 @@ void Adopter::follow() {
     shows_.erase(shows_.begin());
 }
 
-/// With one router alone on a version, its death would leave the other two unable to take commands. And a
-/// take of a new camera must not be promised a frame before its gateway knows of it.
+/// With one router alone on a version, its death would leave the other two unable to take commands. From the
+/// version's frame on, a replica that lacks it sends nothing, and nor does a gateway send a new camera.
 bool Adopter::are_peers_ready(MonoTime now) const {
   const Show& show = node_.show();
   const Production& production = show.productions.at(id_);
   const auto is_ready = [&](Id peer) { return node_.link(now, peer).versions.in_use >= show.version; };
   const auto is_awaited = [&](Id peer) { return node_.link(now, peer).up && !is_ready(peer); };
-  const auto has_awaited_gateway = [&](Id venue) {
-    return std::ranges::any_of(show.sites.at(venue).gateways, is_awaited);
+  const auto is_awaited_replica = [&](Id router) {
+    return is_awaited(router) && is_replica(show, production, router);
   };
-  const bool changes_file = !adoption().files.empty() && adoption().files.rbegin()->second != show.digest;
-  const bool awaits_any = std::ranges::any_of(production.routers, is_awaited) ||
-                          (changes_file && std::ranges::any_of(production.venues, has_awaited_gateway));
+  const Show* before = adoption().files.empty() ? &show : show_with(adoption().files.rbegin()->second);
+  const auto is_new = [&](Id source) { return before == nullptr || !before->flows.contains(source); };
+  const auto has_awaited_gateway = [&](Id id) {
+    const Site& venue = show.sites.at(id);
+    return std::ranges::any_of(venue.gateways, is_awaited) &&
+           (std::ranges::any_of(venue.cameras, is_new) || std::ranges::any_of(venue.sounds, is_new));
+  };
+  const bool awaits_any = std::ranges::any_of(production.routers, is_awaited_replica) ||
+                          std::ranges::any_of(production.venues, has_awaited_gateway);
   return std::ranges::any_of(production.routers, is_ready) &&
          (!awaits_any || now >= behind_since_ + kWaitForThird);
 }
@@ -94,6 +101,7 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
     adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
     adopt.objections = objections(show);
     offered_version_ = show.version;
+    offered_frame_ = adopt.cold;
     has_objected_ = !adopt.objections.empty();
     offered_ = tick;
   } else if (const Show* adopted = show_numbered(adoption().version);
@@ -106,6 +114,11 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
 
 const Show* Adopter::show_numbered(std::uint64_t version) const {
   const auto found = std::ranges::find(shows_, version, &Show::version);
+  return found != shows_.end() ? found->get() : nullptr;
+}
+
+const Show* Adopter::show_with(std::uint64_t file) const {
+  const auto found = std::ranges::find(shows_, file, &Show::digest);
   return found != shows_.end() ? found->get() : nullptr;
 }
 
@@ -124,6 +137,7 @@ void Adopter::judge(CommandBatch& batch) const {
       judged = batch.commands.erase(judged);
       continue;
     }
+    chill_new_sources(is_adopting ? offered_frame_ : frame_of_version(), *judged);
     judged->unknown_camera |= !fits(*show, command);
     // A dead source is worse than a file that is refused, or than a source that then has to go.
     judged->is_leaving = is_asking && !command.replaces && would_object(*show, member_.state(), command);
@@ -131,9 +145,26 @@ void Adopter::judge(CommandBatch& batch) const {
   }
 }
 
+FrameNumber Adopter::frame_of_version() const {
+  return adoption().files.empty() ? 0 : adoption().files.rbegin()->first;
+}
+
+/// However long ago it was asked for, a source that a version adds is sure only from that version's frame.
+void Adopter::chill_new_sources(FrameNumber frame, JudgedCommand& judged) const {
+  if (frame <= member_.committed()) return;
+  const Show* before = show_with(adoption().file_at(member_.committed()));
+  for (const auto& [output, sources] : changes_of(judged.command)) {
+    for (const Id source : named_sources(sources)) {
+      if (before != nullptr && knows(*before, output, {source})) continue;
+      judged.cold = std::max(judged.cold, frame);
+      std::erase(judged.carried, source);
+    }
+  }
+}
+
 std::optional<Adopted> Adopter::adopted() const {
   if (!adoption().reviewed || *adoption().reviewed > member_.durable()) return std::nullopt;
-  return Adopted{adoption().version, std::max(adoption().files.rbegin()->first, member_.ledger().first),
+  return Adopted{adoption().version, std::max(frame_of_version(), member_.ledger().first),
                  adoption().objections};
 }
 

@@ -10,7 +10,7 @@ namespace framelock {
 
 class Adopter {
  public:
-  /// A version is adopted once every router that is in reach runs it, or after this long, once two do.
+  /// A version is adopted once two routers run it. They wait this long for others that need it by its frame.
   static constexpr Duration kWaitForThird = 3s;
 
   Adopter(Node& node, const schedule::Member& member, Id production)
@@ -34,6 +34,9 @@ class Adopter {
   const Adoption& adoption() const { return member_.state().adoption; }
   bool are_peers_ready(MonoTime now) const;
   const Show* show_numbered(std::uint64_t version) const;
+  const Show* show_with(std::uint64_t file) const;
+  FrameNumber frame_of_version() const;
+  void chill_new_sources(FrameNumber frame, JudgedCommand& judged) const;
   void choose_settings(Id output, FrameNumber frame, Cut& cut) const;
 
   Node& node_;
@@ -43,6 +46,7 @@ class Adopter {
   MonoTime behind_since_;       ///< When it got the first of the versions that the state lacks.
   FrameNumber offered_ = schedule::kNoTick;  ///< The last tick in which it put an entry.
   std::uint64_t offered_version_ = 0;        ///< Of its last Adopt.
+  FrameNumber offered_frame_ = 0;            ///< Likewise.
   bool has_objected_ = false;                ///< In that.
 };
 
