@@ -88,6 +88,22 @@ void add_path_metrics(const std::string& name, const PathWatch& watch, Path path
   status.add("path_probes_lost_total", labels, static_cast<double>(watch.probes_lost()));
 }
 
+/// A node may be behind while a version spreads, but one number never rightly has two files.
+void add_other_version(MonoTime now, const Show& show, const Peer& peer, Status& status) {
+  if (peer.differs_since == kNever) return;
+  const PeerRun& run = *peer.main_run(now);
+  const std::uint64_t theirs = run.versions.value_or(VersionsTold{}).in_use;
+  // A link that nobody keeps any longer stays up for a while, with no news of either end's version.
+  if (theirs != show.version && peer.differs_since >= run.heard_at - kSpreadsWithin) return;
+  const std::string& name = peer.config->name;
+  status.alarm("show_differs", name,
+               theirs == show.version
+                   ? fmt::format("{} runs another file as version {} of the show.", name, theirs)
+                   : fmt::format("{} runs version {} of the show, and this node version {}.", name, theirs,
+                                 show.version),
+               "", now - peer.differs_since);
+}
+
 void add_faults_of_setup(MonoTime now, const Show& show, const Peer& peer, bool link_up, Status& status) {
   const std::string& name = peer.config->name;
   // A peer keeps calling. A stray packet or two is no cause for alarm.
@@ -109,16 +125,7 @@ void add_faults_of_setup(MonoTime now, const Show& show, const Peer& peer, bool 
         "other_show", name,
         fmt::format("{} has this show's secret, but belongs to another show, so it is not heard.", name));
   }
-  // A link that nobody keeps any longer stays up for a while, with no news of either end's version.
-  if (link_up && peer.differs_since < peer.main_run(now)->heard_at - kSpreadsWithin) {
-    const std::uint64_t theirs = peer.main_run(now)->versions.value_or(VersionsTold{}).in_use;
-    status.alarm("show_differs", name,
-                 theirs == show.version
-                     ? fmt::format("{} runs another file as version {} of the show.", name, theirs)
-                     : fmt::format("{} runs version {} of the show, and this node version {}.", name, theirs,
-                                   show.version),
-                 "", now - peer.differs_since);
-  }
+  if (link_up) add_other_version(now, show, peer, status);
   // After a restart, the old run was last heard before the new one was first heard.
   if (peer.runs.size() > 1 && std::ranges::count_if(peer.runs, [&](const PeerRun& each) {
                                 return each.hearing(now) &&

@@ -35,7 +35,7 @@ Machine::Machine(World& world, NodeConfig config, std::uint64_t seed)
 }
 
 NodeSetup Machine::setup(ShowPtr show) {
-  if (records == nullptr && config_.role == Role::kRouter) show = numbered(*show, reloads_ + 1);
+  if (records == nullptr) show = numbered(*show, reloads_ + 1);
   return {std::move(show),
           config_.id,
           *Bundle{}.derive(config_.key()),

@@ -335,11 +335,12 @@ TEST(Paths, InsideASiteOnlyTheLanIsUsed) {
 TEST(Paths, NodesWithDifferentShowFilesSaySoUntilBothHaveReloaded) {
   Pair pair(Attention::kIdle);
   const ShowPtr next = parse_show(replaced(rig_show(), "outputs = 3", "outputs = 4"));
-  pair.node("v1").reload(next);
-  pair.world.run_for(6s);
-  EXPECT_THAT(pair.alarms(kRouter, "show_differs"), HasSubstr("v1 runs another file as version 0"));
+  pair.machine(kRouter).reload(*pair.show);
+  pair.machine("v1").reload(*next);
+  pair.world.run_for(3s);
+  EXPECT_THAT(pair.alarms(kRouter, "show_differs"), HasSubstr("v1 runs another file as version 2"));
   EXPECT_THAT(pair.alarms("v1", "show_differs"), HasSubstr(kRouter));
-  pair.node(kRouter).reload(next);
+  pair.node(kRouter).reload(pair.node("v1").shared_show());
   pair.world.run_for(3s);
   EXPECT_EQ(pair.alarms(kRouter, "show_differs") + pair.alarms("v1", "show_differs"), "");
 }

@@ -96,7 +96,7 @@ TEST(Refusals, AReceiversSecretCannotPassForAnotherReceiver) {
   EXPECT_THAT(rig.alarms(kRouter, "wrong_secret"), HasSubstr("madrid/receiver"));
 }
 
-TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
+TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesItsStatusAndSignedFiles) {
   Rig rig;
   rig.start(kRouter).active = {id_of("london/receiver")};
   rig.start("london/receiver");
@@ -108,7 +108,8 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesAndItsStatus) {
   EXPECT_THAT(heard, testing::UnorderedElementsAre(
                          Topic::kStatus, Topic::kReceiverReport, Topic::kNack, Topic::kHolder,
                          Topic::kReceipts, Topic::kSilentLeg, Topic::kPlacement, Topic::kAllowances,
-                         Topic::kAir, Topic::kFacts, Topic::kHistory, Topic::kSound, Topic::kSourceStatus));
+                         Topic::kAir, Topic::kFacts, Topic::kHistory, Topic::kSound, Topic::kSourceStatus,
+                         Topic::kApply, Topic::kFounding, Topic::kAdoptionRequest));
 }
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {

@@ -12,6 +12,7 @@ struct Stage {
   World world{staging.network()};
   drill::Record record;
   SimCluster cluster{drill, staging, world, record};
+  std::map<Id, Disk::Contents> founded_disks;
 
   Stage(Duration clock_offset, const std::string& events)
       : drill(drill::parse_drill(fmt::format(R"(
@@ -23,8 +24,17 @@ struct Stage {
           event = [{}])",
                                              clock_offset / 1ms, events))) {
     spdlog::set_level(spdlog::level::off);
+    for (const char* router : {"a/r1", "a/r2", "a/r3"})
+      founded_disks[id_of(router)] = cluster.disk(id_of(router)).contents;
     world.run_for(2s);
     cluster.start_events();
+  }
+
+  /// For routers that are dead in the first second: they come back to a show that has just been founded.
+  void begin_afresh() {
+    world.after(500ms, [this] {
+      for (const auto& [router, contents] : founded_disks) cluster.disk(router).contents = contents;
+    });
   }
 
   /// Of the last 50 frames.
@@ -56,9 +66,10 @@ TEST(ReceiverTime, ReplaysOfFortyMinutesAgoCostNoFrame) {
 }
 
 TEST(ReceiverTime, AStepForwardIsNotCountedAsSkippedFrames) {
-  Stage stage(-1h, R"({ at_s = 0, for_s = 1, do = "kill", node = ["a/r1", "a/r2", "a/r3"], disk = "empty" },
+  Stage stage(-1h, R"({ at_s = 0, for_s = 1, do = "kill", node = ["a/r1", "a/r2", "a/r3"] },
                       { at_s = 0, do = "kill", node = ["a/desk", "b/desk"] },
                       { at_s = 0.5, do = "clock_step", ms = 3600000, node = ["a/r1", "a/r2", "a/r3"] })");
+  stage.begin_afresh();
   stage.world.run_for(8s);
   const Machine& receiver = stage.cluster.machine(id_of("b/receiver"));
   ASSERT_GT(receiver.node()->timebase().show(receiver.now()), stage.world.now() - 1s);
@@ -69,10 +80,11 @@ TEST(ReceiverTime, AStepForwardIsNotCountedAsSkippedFrames) {
 }
 
 TEST(ReceiverTime, AShortPortIsStillSeenAfterTheShowsTimeHasBeenPutBack) {
-  Stage stage(1h, R"({ at_s = 0, for_s = 1, do = "kill", node = ["a/r1", "a/r2", "a/r3"], disk = "empty" },
+  Stage stage(1h, R"({ at_s = 0, for_s = 1, do = "kill", node = ["a/r1", "a/r2", "a/r3"] },
                      { at_s = 0, do = "kill", node = ["a/desk", "b/desk"] },
                      { at_s = 0.5, do = "clock_step", ms = -3600000, node = ["a/r1", "a/r2", "a/r3"] },
                      { at_s = 8, do = "limit", node = "b/receiver", inbound = true, mbps = 100 })");
+  stage.begin_afresh();
   stage.world.run_for(8s);
   const Machine& receiver = stage.cluster.machine(id_of("b/receiver"));
   ASSERT_LT(receiver.node()->timebase().show(receiver.now()), stage.world.now() + 1s);

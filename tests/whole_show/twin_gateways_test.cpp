@@ -54,7 +54,11 @@ class FreeCameraShow {
     for (const CameraPort& port : ports) port.machine.cameras_off = {kCamera};
     ports[1].extra_delay = 4ms;
     world.after(8ms + kCameraLatency, [this] { shoot(); });
-    world.run_for(4s);
+    // Whichever gets the time and the camera first leads, and the tests count on that being the first.
+    ports[1].is_plugged = false;
+    const Duration waited = world.run_until([this] { return !ports[0].numbers.empty(); }, 4s);
+    ports[1].is_plugged = true;
+    world.run_for(4s - waited);
     cluster.start_events();
     judge_from_now();
   }
