@@ -1,6 +1,6 @@
 #include "as_run/memory_log.h"
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace framelock {
 
@@ -38,7 +38,7 @@ AsRunPage MemoryLog::read(const AsRunQuery& query) const {
 std::vector<AsRun> MemoryLog::read_range(const RowRange& range) const {
   std::vector<AsRun> found;
   if (!range.is_partly_in(holdings())) return found;
-  for (const auto& [key, row] : std::views::reverse(rows_)) {
+  for (const auto& [key, row] : boost::adaptors::reverse(rows_)) {
     if (row.volume == range.volume && row.number >= range.first && row.number <= range.last)
       found.push_back(row);
     if (found.size() == kMaxAsRunPage) break;

@@ -111,7 +111,7 @@ struct ResetOptions {
 /// A store may be a link or a mount point, so it stays, and what is in it moves. The schedules go last, so
 /// that a store that is half reset is still seen to be another show's.
 fs::path set_aside(const fs::path& store) {
-  const fs::path aside = store / fmt::format("old-{:%Y%m%dT%H%M%S}", fmt::gmtime(std::time(nullptr)));
+  fs::path aside = store / fmt::format("old-{:%Y%m%dT%H%M%S}", fmt::gmtime(std::time(nullptr)));
   std::multimap<bool, fs::path> files;
   for (const fs::path& file : fs::directory_iterator(store)) {
     if (!file.filename().string().starts_with("old-")) files.emplace(file.filename() == "schedule.db", file);

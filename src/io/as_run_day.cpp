@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "io/as_run_keys.h"
 #include "io/as_run_old_day.h"
@@ -230,7 +230,7 @@ std::uint64_t AsRunDay::read(AsRunQuery query, AsRunPage& page) {
 void AsRunDay::read_range(const RowRange& range, std::vector<AsRun>& rows) {
   const std::string conditions =
       fmt::format("AND number BETWEEN {} AND {} AND {}", range.first, range.last, is_in(range.volume));
-  for (const auto& [hour, held] : std::views::reverse(hours_)) {
+  for (const auto& [hour, held] : boost::adaptors::reverse(hours_)) {
     if (rows.size() == kMaxAsRunPage || !range.is_partly_in(held)) continue;
     for_each({{hour, hour + 1h}}, conditions, [&](AsRun row) {
       rows.push_back(std::move(row));

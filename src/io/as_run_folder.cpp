@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "io/descriptor.h"
 #include "show/private_file.h"
@@ -88,8 +88,8 @@ void AsRunFolder::consult(ShowTime day, const std::function<void(AsRunDay&)>& wo
 }
 
 void AsRunFolder::survey() {
-  for (auto day = days_.begin(); day != days_.end(); ++day) {
-    if (!day->second) use(day->first, [](AsRunDay& /*file*/) {});
+  for (const auto& [day, held] : days_) {
+    if (!held) use(day, [](AsRunDay& /*file*/) {});
   }
 }
 
@@ -137,7 +137,7 @@ AsRunPage AsRunFolder::read(const AsRunQuery& query) {
 std::vector<AsRun> AsRunFolder::read_range(const RowRange& range) {
   survey();
   std::vector<AsRun> rows;
-  for (const auto& [day, held] : std::views::reverse(days_)) {
+  for (const auto& [day, held] : boost::adaptors::reverse(days_)) {
     if (rows.size() < kMaxAsRunPage && range.is_partly_in(*held))
       consult(day, [&](AsRunDay& file) { file.read_range(range, rows); });
   }

@@ -1,7 +1,5 @@
 #include "schedule/adoption.h"
 
-#include <ranges>
-
 #include "schedule/actions.h"
 #include "show/show.h"
 
@@ -91,11 +89,9 @@ void set_sound_levels(OutputState& output, std::size_t sound_levels) {
 void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, FrameNumber open) {
   // A release that kept no marks has run the very file that is now adopted.
   const std::vector<LevelMark> before =
-      output.marks.size() == output.sound_levels ? std::move(output.marks) : shape.sound;
+      output.marks.size() == output.sound_levels ? output.marks : shape.sound;
   output.marks = shape.sound;
-  const auto places = std::views::iota(std::size_t{0}, before.size());
-  if (!std::ranges::all_of(places,
-                           [&](std::size_t place) { return is_same_level(before, shape.sound, place); })) {
+  if (loses_a_level(before, shape.sound)) {
     output.levels_since = adopt.version;
     const std::size_t layers = output.layers();
     Sweep(output, [&](Level level, Id source) {

@@ -1,6 +1,6 @@
 #include "schedule/log_numbers.h"
 
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "schedule/machine.h"
 #include "show/show.h"
@@ -74,7 +74,7 @@ void give_notice(LoggedOutput& logged, FrameNumber frame) {
 /// Gives each volume that has run past `to` its places just before it, in order.
 void note_wind_back(std::vector<VolumeHead>& volumes, ShowTime to) {
   ShowTime free_until = to;
-  for (VolumeHead& volume : std::views::reverse(volumes)) {
+  for (VolumeHead& volume : boost::adaptors::reverse(volumes)) {
     if ((volume.wind_back ? volume.wind_back->to : volume.until) <= to) continue;
     free_until -= Duration(volume.rows + kUnsavedRows);
     volume.wind_back = {to, free_until};

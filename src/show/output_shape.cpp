@@ -59,4 +59,11 @@ bool is_same_level(const std::vector<LevelMark>& before, const std::vector<Level
          !shares_address(before[place], place, after) && !shares_address(after[place], place, before);
 }
 
+bool loses_a_level(const std::vector<LevelMark>& before, const std::vector<LevelMark>& after) {
+  for (std::size_t place = 0; place < before.size(); ++place) {
+    if (!is_same_level(before, after, place)) return true;
+  }
+  return false;
+}
+
 }  // namespace framelock

@@ -33,5 +33,6 @@ OutputShape shape_of(const Output& output);
 /// another level nor taken one. Otherwise a breakaway of it could be heard where it was not meant.
 bool is_same_level(const std::vector<LevelMark>& before, const std::vector<LevelMark>& after,
                    std::size_t place);
+bool loses_a_level(const std::vector<LevelMark>& before, const std::vector<LevelMark>& after);
 
 }  // namespace framelock

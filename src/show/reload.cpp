@@ -232,15 +232,6 @@ bool loses_source(const Show& running, const Show& next, const Output& was, cons
          std::ranges::any_of(was.fallback.sources, loses_still);
 }
 
-bool loses_level(const Output& was, const Output& output) {
-  const std::vector<LevelMark> before = shape_of(was).sound;
-  const std::vector<LevelMark> after = shape_of(output).sound;
-  for (std::size_t place = 0; place < before.size(); ++place) {
-    if (!is_same_level(before, after, place)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 void check_reload(const Show& running, const Show& next, const NodeConfig* self,
@@ -296,7 +287,8 @@ std::set<Id> productions_to_ask(const Show& running, const Show& next) {
   for (const auto& [id, was] : running.outputs) {
     if (productions.contains(was.production)) continue;
     const Output* output = successor_of(was, next);
-    if (output == nullptr || loses_level(was, *output) || loses_source(running, next, was, *output))
+    if (output == nullptr || loses_a_level(shape_of(was).sound, shape_of(*output).sound) ||
+        loses_source(running, next, was, *output))
       productions.insert(was.production);
   }
   return productions;
@@ -308,7 +300,7 @@ std::string removal_refusal(const Show& running, const Show& next, const Output&
   const std::string use = fmt::format("{} is {} on {}", name, how, output.name);
   if (may_use(next, next.productions.at(output.production), source))
     return use + ", so their formats cannot differ yet";
-  const std::string refusal = use + ", so it cannot be removed yet";
+  std::string refusal = use + ", so it cannot be removed yet";
   const Flow* flow = lookup(running.flows, source);
   const Sound* sound = lookup(running.sounds, source);
   // A camera's sound is named after its camera.

@@ -19,7 +19,7 @@ constexpr Id kVoice{900};
 
 class Adopting : public testing::Test, protected Machine {
  protected:
-  void enter(CommandBatch batch) { apply_slot(state, tick, 0, batch); }
+  void enter(const CommandBatch& batch) { apply_slot(state, tick, 0, batch); }
   void review(std::set<Misfit> misfits, std::vector<std::string> objections = {}) {
     enter({.review = Review{state.adoption.version, tick + kColdFrames, std::move(misfits),
                             std::move(objections)}});

@@ -86,7 +86,9 @@ test("a new slate reaches every router, though only one is reloaded", async () =
   show.signal(ROUTERS[1], "SIGHUP");
   await eventually(async () => {
     const { nodes } = (await show.call("/v1/status")).body;
-    return nodes.every((/** @type {{version: number | null}} */ { version }) => version === null || version > before);
+    return nodes.every(
+      (/** @type {{version: number | null}} */ { version }) => version === null || version > before,
+    );
   });
   await eventually(async () => !(await alarms()).includes("stills_differ"));
 });

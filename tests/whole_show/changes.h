@@ -4,7 +4,8 @@
 #include "show/shows.h"
 #include "whole_show/studio.h"
 
-namespace framelock::sim::inline changes {
+namespace framelock::sim {
+inline namespace changes {
 
 using Names = std::vector<std::string>;
 inline const Names kRouters{"a/r1", "a/r2", "a/r3"};
@@ -101,4 +102,5 @@ inline FrameNumber book(Studio& studio, const Changes& changes, Duration ahead =
   return frame;
 }
 
-}  // namespace framelock::sim::inline changes
+}  // namespace changes
+}  // namespace framelock::sim

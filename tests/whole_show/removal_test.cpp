@@ -89,7 +89,7 @@ TEST(CameraRemoval, HoldsAtARouterThatMissesItByAnyFault) {
        }}};
   for (const auto& [name, fault] : faults) {
     for (const std::string& late : kRouters) {
-      SCOPED_TRACE(name + " " + late);
+      SCOPED_TRACE(testing::Message() << name << " " << late);
       Studio studio;
       const FrameNumber first = studio.leaving_in(0s);
       studio.desk("b").set_on_version(

@@ -62,7 +62,7 @@ Stored FaultInjector::disk_of_another_show() {
 Disk FaultInjector::spoiled_disk(int member) {
   // Beside two disks that have never run, it would rightly be taken for the only one left.
   if (cluster_.checker().answers() > 0 && chance_.happens(0.3)) {
-    const Disk disk = std::make_shared<Stored>(disk_of_another_show());
+    Disk disk = std::make_shared<Stored>(disk_of_another_show());
     disk->papers.ticket = Ledger::restore(*disk).value().state.seats[member].ticket;
     return disk;
   }
