@@ -179,33 +179,32 @@ std::optional<ShowFile> NodeShow::next_request(std::optional<ShowTime> now) {
 void NodeShow::hear(const ApplyAnswer& answer) { wish_.hear(answer); }
 
 std::vector<Alarm> NodeShow::alarms(bool is_late) const {
-  std::vector<Alarm> alarms;
+  Status status;
   const std::string& name = self().name;
   if (other_show_) {
-    alarms.push_back(
-        {"other_show", name,
-         fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
-                     "`framelock reset` sets that store aside.",
-                     self().store.string(), to_string(*other_show_), name, to_string(version_.show))});
+    status.alarm(
+        "other_show", name,
+        fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
+                    "`framelock reset` sets that store aside.",
+                    self().store.string(), to_string(*other_show_), name, to_string(version_.show)));
   } else if (!wish_.founding_trouble().empty()) {
-    alarms.push_back({"no_version", name, "The show cannot be founded: " + wish_.founding_trouble()});
+    status.alarm("no_version", name, "The show cannot be founded: " + wish_.founding_trouble());
   } else if (version_.number == 0 && is_late) {
-    alarms.push_back(
-        {"no_version", name,
-         "No router has given it a version of the show. If the show is new, or every router's disk "
-         "has been lost, `framelock apply --new` founds it."});
+    status.alarm("no_version", name,
+                 "No router has given it a version of the show. If the show is new, or every router's disk "
+                 "has been lost, `framelock apply --new` founds it.");
   }
   if (!wish_.refusal().empty()) {
-    alarms.push_back({"show_refused", name, wish_.refusal()});
+    status.alarm("show_refused", name, wish_.refusal());
   } else if (wish_.kind() == Wish::Kind::kNone && file_.is_edited() && !file_.matches() &&
              !version_.proposed) {
-    alarms.push_back(
-        {"show_differs", name,
-         fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "
-                     "file in force, and `framelock show` prints the one that is.",
-                     file_.path().string(), name, version_.number)});
+    status.alarm(
+        "show_differs", name,
+        fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "
+                    "file in force, and `framelock show` prints the one that is.",
+                    file_.path().string(), name, version_.number));
   }
-  return alarms;
+  return status.alarms;
 }
 
 }  // namespace framelock

@@ -6,7 +6,7 @@
 #include "desk/desk.h"
 #include "link/rig.h"
 #include "router/router.h"
-#include "sim/show/disk.h"
+#include "sim/show/founding.h"
 
 namespace framelock::sim {
 namespace {
@@ -21,6 +21,9 @@ class Spreading : public testing::Test, public Rig {
       : Rig(replaced(rig_show(), "outputs = 3", "outputs = 1\nsurvive = \"hub\"\ndelay_ms = 500") + more,
             kRough) {
     spdlog::set_level(spdlog::level::off);
+    for (const auto& [id, node] : show->nodes) {
+      if (node.role == Role::kRouter) found_eras(disks_.try_emplace(id, world, 1).first->second, *show, id);
+    }
     for (const Id router : routers) start_router(router, kAnna);
     for (const char* name : {"london/desk", "madrid/desk", "oslo/desk"}) start_desk(name, kAnna);
     world.run_for(5s);
@@ -30,7 +33,7 @@ class Spreading : public testing::Test, public Rig {
   }
 
   void start_router(Id router, const KnownTokens& disk) {
-    Disk& store = disks_.try_emplace(router, world, 1).first->second;
+    Disk& store = disks_.at(router);
     store.crash();
     world.machine(router).start<Router>(show, store).tokens().learn(disk);
   }

@@ -24,6 +24,18 @@ class Secrets : public testing::Test {
   fs::path file(std::string_view node) const { return bundle_file(*show, show->nodes.at(id_of(node))); }
   Bundle bundle(std::string_view node) const { return load_bundle(*show, show->nodes.at(id_of(node))); }
   void add_venue() { show = parse_show(small_show() + venue_text(3, 1), scratch / "show.toml"); }
+  /// Every bundle of an earlier version is written again, to name the show. These got another secret too.
+  std::vector<std::string> bring_up_to_date() const {
+    std::map<std::string, Bundle> before;
+    for (const auto& [id, node] : show->nodes) before[node.name] = read_bundle(file(node.name)).bundle;
+    write_missing_bundles(*show);
+    std::vector<std::string> renewed;
+    for (const auto& [id, node] : show->nodes) {
+      EXPECT_EQ(load_identity(*show, node), read_show_key(show->secrets).value().identity());
+      if (bundle(node.name) != before.at(node.name)) renewed.push_back(node.name);
+    }
+    return renewed;
+  }
 
   Scratch scratch;
   ShowPtr show = parse_show(small_show(), scratch / "show.toml");
@@ -138,7 +150,7 @@ class OldSecrets : public Secrets {
 TEST_F(OldSecrets, OnlyAReceiversIsReplacedAndUntilThenItSaysWhatToDo) {
   EXPECT_THAT(refusal([&] { bundle("london/receiver"); }),
               testing::AllOf(HasSubstr("out of date"), HasSubstr("run `framelock secrets SHOW`")));
-  EXPECT_THAT(write_missing_bundles(*show), ElementsAre(file("london/receiver")));
+  EXPECT_THAT(bring_up_to_date(), ElementsAre("london/receiver"));
   for (const auto& [id, node] : show->nodes)
     EXPECT_EQ(bundle(node.name).secret, bundle("london/r1").derive(node.key())->secret) << node.name;
   EXPECT_THAT(write_missing_bundles(*show), testing::IsEmpty());
@@ -207,8 +219,8 @@ TEST_F(Secrets, RefusesABundleThatIsExposedMisplacedDamagedOrNewer) {
   EXPECT_THAT(cause(), HasSubstr("was not made for v1"));
   write_private_file(file("v1"), replaced(good, "secret = \"", "secret = \"00"));
   EXPECT_THAT(cause(), HasSubstr("must be 64 hexadecimal digits"));
-  write_private_file(file("v1"), replaced(good, "version = 3", "version = 4"));
-  EXPECT_THAT(cause(), HasSubstr("reads up to version 3"));
+  write_private_file(file("v1"), replaced(good, "version = 4", "version = 5"));
+  EXPECT_THAT(cause(), HasSubstr("reads up to version 4"));
 }
 
 /// The secrets are replaced while a node is away, and its bundle of before is put back when it returns.
@@ -282,7 +294,7 @@ TEST_F(Secrets, ThoseOfAnEarlierVersionCannotOutvoteAnother) {
       write_private_file(file(node.name), read_text_file(fixture / (node.name + ".bundle")));
   }
   EXPECT_THAT(find_retired_bundles(*show), testing::IsEmpty());
-  EXPECT_THAT(write_missing_bundles(*show), testing::IsEmpty());
+  EXPECT_THAT(bring_up_to_date(), testing::IsEmpty());
   EXPECT_EQ(bundle("london/r1"), in_use);
 }
 
@@ -349,7 +361,7 @@ TEST_F(Secrets, ThoseOfVersionTwoFinishTheReplacementThatTheyWereIn) {
   for (const auto& [id, node] : show->nodes)
     write_private_file(file(node.name), read_text_file(fixture / (node.name + ".bundle")));
   const Bundle before = bundle("v1");
-  EXPECT_THAT(write_missing_bundles(*show), testing::IsEmpty());
+  EXPECT_THAT(bring_up_to_date(), testing::IsEmpty());
   replace_secrets(*show, 3);
   EXPECT_EQ(bundle("v1"), (Bundle{before.key, before.secret}));
   EXPECT_EQ(root_marks(*show, show->nodes.at(id_of("london/r1"))).size(), 2);

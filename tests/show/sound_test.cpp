@@ -70,7 +70,8 @@ TEST(SoundInTheShowFile, ALevelKeepsItsNumberOnAir) {
   EXPECT_EQ(verdict({1, 9}), "nothing was refused");
   EXPECT_THAT(verdict({3, 1, 2}), HasSubstr("would move from world/out1/sound1 to world/out1/sound2"));
   EXPECT_THAT(verdict({2, 1}), HasSubstr("would move"));
-  EXPECT_THAT(verdict({2}), HasSubstr("world/out1 cannot lose a sound level on air"));
+  EXPECT_THAT(verdict({2}), HasSubstr("would move from world/out1/sound2 to world/out1/sound1"));
+  EXPECT_THAT(productions_to_ask(*show_with({1, 2}), *show_with({1})), testing::ElementsAre(id_of("world")));
 }
 
 TEST(SoundInTheShowFile, AShowWithRealCamerasHasNoTestToneUnasked) {
