@@ -17,6 +17,12 @@ bool on_its_path(const Contents& contents, Path path) {
   return (probe == nullptr || probe->path == path) && (filler == nullptr || filler->path == path);
 }
 
+std::optional<Rate> rate_in(const Contents& contents) {
+  if (const auto* hello = std::get_if<Hello>(&contents.body)) return hello->rate;
+  if (const auto* challenge = std::get_if<Challenge>(&contents.body)) return challenge->rate;
+  return std::nullopt;
+}
+
 }  // namespace
 
 void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& from, Bytes packet) {
@@ -55,6 +61,7 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
   }
 
   const Stamp stamp{header->session, contents->sent};
+  if (rate_in(*contents).value_or(show_->rate) != show_->rate) peer->run_at_other_rate = header->session;
   // A Hello is answered all the same, so that both ends can raise the alarm.
   if (is_other_show(arrival, *peer, *contents) && !std::holds_alternative<Hello>(contents->body)) return;
   if (!fresh(now, contents->echo) || (run == nullptr && contents->echo.time < peer->fresh_from)) {
@@ -98,7 +105,7 @@ void Mesh::challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp) {
   Stamp& last = peer.challenged.at(arrival.path);
   if (last.session == stamp.session && arrival.now - last.time < kChallengeGap) return;
   last = {stamp.session, arrival.now};
-  const auto packet = encrypt(peer, {arrival.now, stamp, Challenge{show_->id}});
+  const auto packet = encrypt(peer, {arrival.now, stamp, Challenge{show_->id, show_->rate}});
   transmit(arrival.path, arrival.from, packet);
   if (const Address listed = peer.listed_address(arrival.path); listed != arrival.from)
     transmit(arrival.path, listed, packet);
@@ -129,7 +136,7 @@ void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents con
 void Mesh::accept_fragment(MonoTime now, Peer& peer, PeerRun& run, Fragment fragment) {
   const Topic topic = fragment.topic;
   const bool is_kept = is_long(fragment.message_bytes);
-  if (!may_send(peer.config->role, topic)) {
+  if (!may_send(peer.config->role, topic) || peer.would_misread(run, topic)) {
     ++counters_.forbidden;
   } else if (auto body = run.reassembly.add(now, std::move(fragment), is_kept, counters_)) {
     owner_.deliver(now, {peer.config->id, topic, std::move(*body)});

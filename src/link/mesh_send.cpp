@@ -39,7 +39,7 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   for (const Path path : peer.paths) {
     const Address listed = peer.listed_address(path);
     if (run == nullptr || (!run->ways[path].watch.hearing(now) && peer.address(*run, path) != listed)) {
-      transmit(path, listed, encrypt(peer, {now, {}, Hello{show_->id}}));
+      transmit(path, listed, encrypt(peer, {now, {}, Hello{show_->id, show_->rate}}));
     }
   }
   // Nodes that start together find each other quickly, but back off, or a slow start would feed on itself.
@@ -103,7 +103,7 @@ void Mesh::note_failed_send(MonoTime now, Path path, const Address& to, std::err
 
 void Mesh::send(MonoTime now, Id to, Topic topic, Buffer body, Haste haste) {
   Peer* peer = find(to);
-  if (peer == nullptr || peer->runs.empty()) {
+  if (peer == nullptr || peer->runs.empty() || peer->would_misread(*peer->main_run(now), topic)) {
     ++counters_.unreachable;
     return;
   }

@@ -30,11 +30,13 @@ struct Stamp {
 /// Asks for a Challenge, when there is no stamp to echo.
 struct Hello {
   ShowId show{};
+  Rate rate;
 };
 /// Answers a packet that is not fresh, by echoing that packet's stamp. Only this brings a node its first
 /// stamp of a peer's, so one that ignores another show's never has a link to it.
 struct Challenge {
   ShowId show{};
+  Rate rate;
 };
 
 /// The last probe that came the other way on this path.

@@ -107,6 +107,7 @@ struct Peer {
 
   MonoTime other_show_at = MonoTime::min();  ///< When it last called, or answered, as a node of another show.
   MonoTime differs_since = kNever;           ///< When its version last became another than this node's.
+  std::optional<Session> run_at_other_rate;  ///< Of two such ends, at least one is told as they meet.
   // Signs of a node that is set up wrongly. Anyone could fake them, so they only raise alarms.
   MonoTime forged_at = MonoTime::min();
   OtherVersion other_version;
@@ -131,6 +132,11 @@ struct Peer {
   const PeerRun* main_run(MonoTime now) const;
   /// Whether to send to this run.
   bool live(MonoTime now, const PeerRun& run) const { return run.hearing(now) || &run == main_run(now); }
+  /// Nodes restart for a new rate one by one. Until both ends have, a frame's number is another instant to
+  /// each.
+  bool would_misread(const PeerRun& run, Topic topic) const {
+    return run.stamp.session == run_at_other_rate && (topic == Topic::kCommand || topic == Topic::kView);
+  }
 
   /// It has one run, which hears and is heard on every path, with no probe overdue.
   bool is_sound(MonoTime now) const;

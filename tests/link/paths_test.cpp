@@ -332,6 +332,28 @@ TEST(Paths, InsideASiteOnlyTheLanIsUsed) {
   EXPECT_LT(link.delay, 1ms);
 }
 
+TEST(Paths, NoCommandOrViewPassesUntilBothEndsHaveRestartedForANewRate) {
+  const std::string desk = "london/desk";
+  for (const auto& [first, second] : {std::pair<std::string, std::string>(desk, kRouter), {kRouter, desk}}) {
+    Rig rig;
+    const ShowPtr slower = parse_show(rig_show() + "[video]\nfps = 25\n");
+    const auto passed_after_restart_of = [&](const std::string& node, const std::string& peer) {
+      rig.machine(node).start<BareNode>(slower).active = {id_of(peer)};
+      rig.world.run_for(1s);
+      rig.send(desk, kRouter, Topic::kCommand);
+      rig.send(kRouter, desk, Topic::kView);
+      rig.world.run_for(1s);
+      EXPECT_TRUE(rig.link(node, peer).up);
+      return rig.node(desk).inbox.size() + rig.node(kRouter).inbox.size();
+    };
+    rig.start(first).active = {id_of(second)};
+    rig.start(second).active = {id_of(first)};
+    rig.world.run_for(1s);
+    EXPECT_EQ(passed_after_restart_of(first, second), 0);
+    EXPECT_EQ(passed_after_restart_of(second, first), 2);
+  }
+}
+
 TEST(Paths, NodesWithDifferentShowFilesSaySoUntilBothHaveReloaded) {
   Pair pair(Attention::kIdle);
   const ShowPtr next = parse_show(replaced(rig_show(), "outputs = 3", "outputs = 4"));
