@@ -11,7 +11,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kEnding = ".record";
+/// Not ".record": a rehearsal's judge takes every such file under a folder for a node's recording.
+constexpr std::string_view kEnding = ".saved";
 
 struct Sealed {
   std::uint64_t checksum = 0;

@@ -131,8 +131,10 @@ describe("the as-run log, after a rename", () => {
     await eventually(
       async () => !JSON.stringify((await show.call("/v1/status")).body).includes("show_differs"),
     );
-    await show.take("world/out1", ["v1/goal"]);
-    await show.take("world/out1", ["v1/cam1"]);
+    // A row has the names of the file in force at its frame, and a version's frame is a moment ahead.
+    const later = (await show.call("/v1/clock")).body.frame + 50;
+    await show.take("world/out1", ["v1/goal"], { frame: later });
+    await show.take("world/out1", ["v1/cam1"], { frame: later + 1 });
     await eventually(async () => (await count()) === 2);
     await reload("cameras = 3", "v1/cam3");
     await eventually(async () => (await count()) === 2);

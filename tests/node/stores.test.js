@@ -55,11 +55,11 @@ describe("a router's store", () => {
       const { alarms } = (await show.call("/v1/status?metric=none")).body;
       return alarms.some((/** @type {{kind: string}} */ alarm) => alarm.kind === "start_needs_order");
     });
-    await show.stop(ROUTERS[2]);
+    await Promise.all(ROUTERS.slice(1).map((router) => show.stop(router)));
     const { status, stdout } = show.run("start", "world");
     assert.equal(status, 1);
     assert.match(stdout, new RegExp(`has not started[^]*${ROUTERS[2]} does not answer`));
-    show.start(ROUTERS[2]);
+    show.start(ROUTERS[1]);
     assert.match(show.succeed("start", "world"), /world is live/);
     await eventually(async () => (await show.output("world/out1")).program[0] === "v1/cam2");
   });

@@ -49,7 +49,7 @@ class LiveUp : public testing::Test {
     return {show, read_show_key(scratch / "secrets").value().id, id_of(node)};
   }
   std::filesystem::path version_file(std::string_view node) const {
-    return home_of(node).folder() / "show.version.record";
+    return home_of(node).folder() / "show.version.saved";
   }
   bool have_all_started() const {
     const ShowPtr nodes = load_show(show);

@@ -172,7 +172,7 @@ TEST(RecordFolder, KeepsRecordsInOrderOnceTheDiskLetsItAndNeverGivesADamagedOne)
   fs::remove(scratch / "records");
   await([&](auto done) { folder->put("c", Buffer{}, done); });
   folder.reset();
-  std::fstream(scratch / "records/b.record").seekp(50).put('w');
+  std::fstream(scratch / "records/b.saved").seekp(50).put('w');
   folder.emplace(scratch / "records");
   EXPECT_THAT(folder->names(""), ElementsAre("a/kept", "c"));
   EXPECT_EQ(RecordFolder::read(scratch / "records", "a/kept"), Buffer{2});

@@ -58,9 +58,10 @@ with Plant(text("v/anna")) as show:
     for router in ROUTERS:
         show.slow(router, 0)
         # What was never synced is lost with the power. A killed process leaves it to the kernel, so it is dropped here.
+        # The files are written in place, since a store with new ones is a copy, and needs an order.
         if not CONTROL:
-            shutil.rmtree(show.store(router))
-            shutil.copytree(os.path.join(show.folder, "synced", router), show.store(router))
+            shutil.rmtree(os.path.join(show.store(router), "as-run"))
+            shutil.copytree(os.path.join(show.folder, "synced", router), show.store(router), dirs_exist_ok=True)
     show.start(*ROUTERS)
     show.wait_for_votes(*ROUTERS)
     time.sleep(3)

@@ -10,7 +10,8 @@ from sound_rig import control
 from twins_rig import HUB, Nodes, place, venue_keys
 
 LAMPS = [{"to": at(TALLY)}]
-with Nodes(two_productions(venue_keys(4), far_desk=place(1, listen=at(API + 1), tally=[] if CONTROL else LAMPS), tally=LAMPS)) as show, Lamps() as lamps:
+CATALOGUE = '[catalogue]\nrouters = ["h/r1", "h/r2", "h/r3"]\n'  # All three must run to found the show.
+with Nodes(two_productions(venue_keys(4), far_desk=place(1, listen=at(API + 1), tally=[] if CONTROL else LAMPS), tally=LAMPS) + CATALOGUE) as show, Lamps() as lamps:
     for name in ("v", *HUB):
         show.start(name)
     show.spawn([show.binary, "desk", "show.toml", "g/desk"], "g-desk.log")
