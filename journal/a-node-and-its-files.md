@@ -59,7 +59,31 @@ The show comes up on the old version first, and takes the edit a moment later. W
 second way to change a show, in which no production is asked about its bookings.
 
 A router that must restart for a version waits 1.5 s first. New workers or addresses move its ports, and a node on the old version could then never fetch the new.
-One that is cut off for longer must `join` again.
+One that is cut off for longer must `join` again. In that wait a desk that had restarted for a new rate read the routers' views at the wrong frames, and showed the first camera as on air.
+So nodes tell their rate as they meet, and no command or view passes between two that differ.
+
+### An edit in the stop for the upgrade
+
+An old schedule is taken as it is, and no production is asked about version 1. So a production that was renamed in that stop, or a new `stores`, began afresh in silence.
+
+| option | what is wrong with it |
+| --- | --- |
+| The founder compares its file with the last good copies in its folder. This was built first | On several machines the engineer's folder has none. And the copies stayed, so they could also block the founding of another show, years later. |
+| An upgraded show's production waits for an order unless its routers hold it | By then the show is founded. Putting the old name back adds the production again, and nothing of it returns. |
+| **Each router with no version judges: its own file before it opens its store, and the founder's when it is asked** | A router that is outside the catalogue judges only its own file. |
+
+It must come before the store is opened, since formats 1 to 3 know a schedule only by a hash of its name, and the migration goes by the file. Where no copy is found, as from 1.0.0 or after a
+hub's rename, the stores speak: an old one under the state folder that the file gives to nobody, or one that has nothing of a production. That cannot see a store elsewhere, or a removed output.
+
+### A lost key
+
+Routers checked a file against the key in the version in force, so only the old key could bring in a new one. `reset --keep`, which would have carried the schedules into another show, needs
+every node stopped and a second way to inherit a schedule. Now a node goes by the key in its bundle. Whoever can put a bundle on a machine owns it already, so that trusts nobody new, and it also ends a stolen key.
+
+### A second file with the same secrets
+
+It has the same show id, and so the same homes. A rehearsal's file would have been applied to the real show as an edit. Naming homes for the store too would have brought back a home that a broken
+`stores` line can lose. So a node refuses a file of another name while the first is still there and has stores, none of which the second uses. The next match's file, on the same stores, is still an edit.
 
 ### How `up` knows which nodes to run
 
@@ -82,4 +106,4 @@ It now waits until the catalogue either votes or asks. And `check --from` was fi
 ## What it gives up
 
 - A script that empties every store no longer gets a first start. It must found another show.
-- A production that is renamed in the same stop as an upgrade begins afresh with no order, unless the founding machine has a router's last good file. Its old schedule stays on disk.
+- A receiver writes no SDP file until it has a version, since only that settles the numbers in the files' names.

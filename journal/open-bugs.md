@@ -13,7 +13,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | An earlier file wakes its own schedule, or begins afresh | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
-| An edit with the upgrade, where no last good file is at hand | None. Founding has nothing to compare the file with |
+| An edit with the upgrade from 1.0.0 | None. A router has no file to compare it with |
 | Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 | A router whose state differs | `Divergence.KnownBug*` |

@@ -67,6 +67,7 @@ void check_stills(const Show& show, const Show* before) {
 
 /// The desk may restart for the file before it has answered. Its version then says what became of that.
 json post_file(const DeskClient& desk, const ShowFile& file) try {
+  std::fflush(stdout);
   return desk.post_bytes("/v1/versions", encode(file));
 } catch (const InputError&) {
   throw;
@@ -83,9 +84,7 @@ json post_file(const DeskClient& desk, const ShowFile& file) try {
 }
 
 /// Returns the version's number.
-std::uint64_t submit(const DeskClient& desk, const ShowFile& file) {
-  std::fflush(stdout);
-  const json answer = post_file(desk, file);
+std::uint64_t print_outcome(const ShowFile& file, const json& answer) {
   if (answer["result"] == "refused")
     refuse(answer["objections"],
            file.approval.asked.empty() ? "" : "--force takes these away all the same.\n");
@@ -161,7 +160,8 @@ bool does_catalogue_wait(const DeskClient& desk) {
 ShowKey require_key(const Show& show) {
   if (const std::optional<ShowKey> key = read_show_key(show.secrets)) return *key;
   throw InputError(show_key_file(show.secrets).string() +
-                   ": is missing; only a machine that has the show's key can change the show");
+                   ": is missing; only a machine that has the show's key can change the show. "
+                   "If every copy is lost, `framelock secrets SHOW --new-key` draws another");
 }
 
 void found_another(const ApplyOptions& options, const Show& show, const ShowKey& key) {
@@ -193,7 +193,9 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   const ShowFile first = begin_founding(options.file, show.secrets, key, this_user());
   if (first.text != pack_show(options.file, &first).text)
     fmt::print("An earlier try is resumed, with the file of that time. Apply this one afterwards.\n");
-  const std::uint64_t number = submit(desk, first);
+  const json answer = post_file(desk, first);
+  if (answer["result"] == "refused") abandon_founding(show.secrets);
+  const std::uint64_t number = print_outcome(first, answer);
   finish_founding(show.secrets);
   print_spread(desk, number, show, nullptr);
 }
@@ -236,7 +238,7 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
   if (!bars.empty() && !options.restart)
     refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
   if (options.is_dry_run) return;
-  print_spread(desk, submit(desk, next.file), *next.to, next.from.get());
+  print_spread(desk, print_outcome(next.file, post_file(desk, next.file)), *next.to, next.from.get());
 }
 
 void apply(const ApplyOptions& options, DeskClient desk) {
@@ -258,7 +260,8 @@ void order_catalogue_if_it_waits(const DeskClient& desk) {
   fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
              version.number);
   const json answer = desk.post_bytes("/v1/versions", encode(version.file));
-  if (answer["result"] != "applied") throw InputError("the catalogue has not started: " + answer.dump());
+  // If its routers do not answer, the production does not start either, and that names them.
+  if (answer["result"] == "refused") refuse(answer["objections"], "");
 }
 
 void add_apply(CLI::App& app) {

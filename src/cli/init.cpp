@@ -4,6 +4,7 @@
 
 #include "access/token_file.h"
 #include "cli/commands.h"
+#include "setup/founding.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 #include "show/starter.h"
@@ -45,10 +46,11 @@ void init(InitOptions options) {
       file.string(), show->secrets.string(), bundles.size(), kLocalTokenLife.count());
 }
 
-void write_secrets(const fs::path& file) {
+void write_secrets(const fs::path& file, bool is_key_new) {
   const ShowPtr show = load_show(file);
   const fs::path key = show_key_file(show->secrets);
-  const bool had_key = fs::exists(key);
+  const bool had_key = fs::exists(key) && !is_key_new;
+  if (is_key_new) replace_show_key(*show);
   const auto written = write_missing_bundles(*show);
   if (!had_key && fs::exists(key))
     fmt::print("Wrote {}, which alone can change the show. Keep a copy, and give it to no node.\n",
@@ -95,7 +97,11 @@ void add_secrets(CLI::App& app) {
   const auto step = std::make_shared<int>();
   command->add_option("--replace", *step, "Take step 1, 2 or 3 of replacing every secret on air")
       ->check(CLI::Range(1, 3));
-  command->callback([file, step] { *step == 0 ? write_secrets(*file) : take_step(*file, *step); });
+  const CLI::Option* new_key = command->add_flag("--new-key")
+                                   ->description("Replace the show's key, which is lost or stolen")
+                                   ->excludes("--replace");
+  command->callback(
+      [=] { *step == 0 ? write_secrets(*file, new_key->count() > 0) : take_step(*file, *step); });
 }
 
 }  // namespace framelock

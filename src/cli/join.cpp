@@ -114,7 +114,7 @@ fs::path set_aside(const fs::path& store) {
   const fs::path aside = store / fmt::format("old-{:%Y%m%dT%H%M%S}", fmt::gmtime(std::time(nullptr)));
   std::multimap<bool, fs::path> files;
   for (const fs::path& file : fs::directory_iterator(store)) {
-    if (!file.filename().string().starts_with("old-")) files.emplace(file.filename() == "schedule.db", file);
+    if (!file.filename().string().starts_with("old-")) files.emplace(file.filename() == kStoreFileName, file);
   }
   fs::create_directory(aside);
   for (const auto& [is_last, file] : files) fs::rename(file, aside / file.filename());
@@ -133,7 +133,7 @@ void reset(const ResetOptions& options) {
   int count = 0;
   for (const NodeConfig* router : routers) {
     // One that runs on its store has found it to be this show's.
-    if (!fs::exists(router->store / "schedule.db") || is_locked(router->store)) continue;
+    if (!has_store(*router) || is_locked(router->store)) continue;
     const auto version = saved_version(SqliteStore(router->store, real_platform(), *show));
     if (!version || version->show == load_identity(*show, *router).id) continue;
     fmt::print("{} had the store of show {}, which is now in {}\n", router->name, to_string(version->show),

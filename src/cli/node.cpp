@@ -12,6 +12,7 @@
 #include "io/queued_log.h"
 #include "io/record_folder.h"
 #include "io/store.h"
+#include "node/versions.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
@@ -90,6 +91,8 @@ Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& ope
     return run_idle(show, *process);
   }
   router.emplace(process->setup(*store), *store);
+  if (const auto& guard = show.upgrade_guard())
+    router->versions().object_to_founding = std::bind_front(&UpgradeGuard::objection_to, *guard);
   router->set_stills({.are_to_come = true});
   process->prepare = [&](const Show& next) {
     if (next.version == 0) return;  // It has no stills, and makes no output.

@@ -5,6 +5,7 @@
 #include <CLI/Error.hpp>
 
 #include "io/metrics_server.h"
+#include "node/versions.h"
 #include "router/router.h"
 #include "show/input_error.h"
 #include "show/secrets.h"
@@ -47,7 +48,7 @@ NodeProcess::NodeProcess(NodeShow& show, const drill::Instruments& instruments, 
 }
 
 NodeSetup NodeProcess::setup(Records& records) {
-  return {show_.show(), config_.id, keyring_, host_, records, show_.identity().key};
+  return {show_.show(), config_.id, keyring_, host_, records, load_identity(*show_.show(), config_).key};
 }
 
 NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rtp::Service*> services) {
@@ -121,7 +122,7 @@ NodeShow::Step NodeProcess::take_version(Node& node, const Version& version) {
 NodeShow::Step NodeProcess::reread(Node& node) {
   const Step step = show_.reread();
   if (step == Step::kReload) use_show(node);
-  if (!reload_bundle()) return Step::kStartAfresh;
+  if (!reload_bundle(node)) return Step::kStartAfresh;
   return step == Step::kReload ? Step::kNone : step;
 }
 
@@ -153,14 +154,16 @@ void NodeProcess::reload_services(const ShowPtr& show) {
   for (rtp::Service* service : services_) service->reload(show);
 }
 
-bool NodeProcess::reload_bundle() try {
+bool NodeProcess::reload_bundle(Node& node) try {
   const Show& show = *show_.show();
-  if (const ShowIdentity identity = load_identity(show, show_.self()); identity.id != show.id) {
+  const ShowIdentity identity = load_identity(show, show_.self());
+  if (identity.id != show.id) {
     if (show.version == 0 || show_.other_show()) return false;
     throw InputError(fmt::format("{}: is for another show; restart {} if that is meant",
                                  find_bundle(show, show_.self()).string(), config_.name));
   }
   keyring_.replace(load_next_bundle(show, show_.self(), keyring_.bundle()));
+  node.post([&node, identity](MonoTime /*now*/) { node.versions().show_key = identity.key; });
   bundle_refusal_.publish({});
   return true;
 } catch (const InputError& error) {

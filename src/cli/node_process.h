@@ -41,7 +41,7 @@ class NodeProcess {
   void tell_up();
   void reload_services(const ShowPtr& show);
   /// False if the bundle is now another show's.
-  bool reload_bundle();
+  bool reload_bundle(Node& node);
   void report(Status& status);
 
   sigset_t signals_ = hold_signals();

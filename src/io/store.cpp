@@ -29,7 +29,7 @@ Descriptor lock_directory(const std::filesystem::path& directory) {
 }  // namespace
 
 SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show)
-    : path_(directory / "schedule.db"),
+    : path_(directory / kStoreFileName),
       corrupt_path_(directory / "schedule.db.corrupt"),
       platform_(platform),
       lock_(lock_directory(directory)) {

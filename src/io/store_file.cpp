@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "migration/as_run.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -88,6 +89,14 @@ RecordTable StoreFile::read_named() {
     records.put(name, Buffer(bytes.begin(), bytes.end()));
   }
   return records;
+}
+
+std::set<Id> StoreFile::old_keys() {
+  std::set<Id> keys;
+  if (version_ == kStoreVersion) return keys;
+  for (const auto& [key, records] : read_records()) keys.insert(key);
+  for (const Id key : migration::old_log_keys()) keys.erase(key);
+  return keys;
 }
 
 void StoreFile::begin() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "io/as_run_folder.h"
 #include "schedule/store.h"
@@ -12,6 +13,7 @@ namespace framelock {
 /// tests/store/fixtures has a store of each released one. It also covers the rules of the state machine,
 /// since stored ticks are replayed.
 inline constexpr int kStoreVersion = 5;
+inline constexpr std::string_view kStoreFileName = "schedule.db";
 /// The file takes its space in steps of this, and gives none back.
 inline constexpr int kStoreStepBytes = 8 << 20;
 /// The part of its log that saves of the usual size go round in.
@@ -28,6 +30,8 @@ class StoreFile {
   /// Checks every record.
   std::map<Id, schedule::Stored> read();
   RecordTable read_named();
+  /// Those of its schedules, if it has yet to be migrated (io/store_keys.h).
+  std::set<Id> old_keys();
 
   /// Saves between these two reach the disk together, or not at all. An older file must be migrated first.
   void begin();

@@ -32,15 +32,25 @@ Pins read_old_pins(const fs::path& state, const Show& show) {
   return pins;
 }
 
+fs::path last_good_file(const fs::path& state, const fs::path& show_file, const std::string& node) {
+  const std::string key = fs::absolute(show_file).lexically_normal().string() + "\n" + node;
+  return state / kFolder / fmt::format("{:016x}.toml", XXH3_64bits(key.data(), key.size()));
+}
+
 std::vector<fs::path> last_good_files(const fs::path& state, const fs::path& show_file, const Show& show) {
   std::vector<fs::path> copies;
   for (const auto& [id, node] : show.nodes) {
-    const std::string key = fs::absolute(show_file).lexically_normal().string() + "\n" + node.name;
-    const fs::path copy = state / kFolder / fmt::format("{:016x}.toml", XXH3_64bits(key.data(), key.size()));
+    const fs::path copy = last_good_file(state, show_file, node.name);
     if (std::error_code unknown; node.role == Role::kRouter && fs::exists(copy, unknown))
       copies.push_back(copy);
   }
   return copies;
+}
+
+void retire_last_good_files(const fs::path& state, const fs::path& show_file, const Show& show) {
+  std::error_code ignored;  // Another router has been quicker.
+  for (const fs::path& copy : last_good_files(state, show_file, show))
+    fs::rename(copy, fs::path(copy).replace_extension("upgraded"), ignored);
 }
 
 void move_old_notes(const fs::path& state, const Show& show, Id node, const fs::path& home) {

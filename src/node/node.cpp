@@ -17,6 +17,7 @@ struct Node::Parts final : Mesh::Owner {
         mesh(setup.self, setup.host.random(), setup.keyring, setup.host.port(kControlThread), *this),
         clock(setup.self),
         versions(whole, setup.records) {
+    versions.show_key = setup.show_key;
     use(setup.show);
   }
 
@@ -208,7 +209,7 @@ void Node::set_on_version(std::function<void(VersionPtr)> on_version) {
 const Latest<Timebase>& Node::shared_timebase() const { return parts_->timebase; }
 Host& Node::host() const { return parts_->setup.host; }
 const Keyring& Node::keyring() const { return parts_->setup.keyring; }
-const PublicKey& Node::show_key() const { return parts_->setup.show_key; }
+const PublicKey& Node::show_key() const { return parts_->versions.show_key; }
 const Show& Node::show() const { return *parts_->setup.show; }
 const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
 const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }

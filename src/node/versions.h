@@ -19,6 +19,11 @@ class Versions {
 
   /// Is given each newer version, in order, though some may be skipped.
   std::function<void(VersionPtr)> on_version = [](const VersionPtr& /*version*/) {};
+  /// Why a router will not have the show founded on that file, if it will not.
+  std::function<std::optional<std::string>(const ShowFile&)> object_to_founding =
+      [](const ShowFile& /*first*/) { return std::nullopt; };
+  /// It must have signed a file. It is the bundle's, so whoever hands those out can replace a lost one.
+  PublicKey show_key{};
   /// The last that it was given, or else the one on disk at the start. Null if there is none.
   VersionPtr published() const { return *published_.get(); }
   std::uint64_t published_number() const { return published_number_; }

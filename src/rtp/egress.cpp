@@ -114,7 +114,9 @@ class Sender final : public ServiceLoop {
       }
       origins.insert(origins.end(), stream->origins().begin(), stream->origins().end());
     }
-    if (!session.error.empty()) return;
+    // The files are named by the destinations' numbers, which only a version of the show settles.
+    const bool awaits_version = show().id != ShowId{} && show().version == 0;
+    if (!session.error.empty() || awaits_version) return;
     const framelock::Output& output = show().outputs.at(id);
     const std::filesystem::path& file = session.streams.front()->setting().sdp;
     const std::string sdp = describe(show(), output, *output.delivery_to(self()), file, origins);

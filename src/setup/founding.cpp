@@ -8,9 +8,7 @@
 #include "migration/notes.h"
 #include "setup/home.h"
 #include "show/private_file.h"
-#include "show/reload.h"
 #include "show/secrets.h"
-#include "show/setting.h"
 #include "show/show_file.h"
 #include "wire/codec.h"
 
@@ -34,42 +32,6 @@ bool has_note(const fs::path& secrets, std::string_view state) try {
 ShowFile before_first(const fs::path& file, const ShowIdentity& show, const NameService& names) {
   const ShowPtr plain = read_show({.file = pack_show_without_stills(file, nullptr, names)}, {file});
   return {.pins = migration::read_old_pins(state_folder(file), *plain), .show_key = show.key};
-}
-
-/// To other routers, or away from a store that is still there.
-bool moves_a_schedule(const Show& from, const Show& to) {
-  return std::ranges::any_of(from.productions, [&](const auto& entry) {
-    const Production* const next = lookup(to.productions, entry.first);
-    const auto leaves_store = [&](Id router) {
-      return fs::exists(from.nodes.at(router).store / "schedule.db") &&
-             !fs::exists(to.nodes.at(router).store / "schedule.db");
-    };
-    return next == nullptr || next->routers != entry.second.routers ||
-           std::ranges::any_of(next->routers, leaves_store);
-  });
-}
-
-/// The schedules of an earlier release are taken as they are, with nobody asked what an edit would cost.
-void check_last_good(const fs::path& file, const ShowFile& first) {
-  const auto read = [&](const std::string& text) {
-    Hosts hosts = Hosts::as_remembered(ask_system, first.hosts);
-    return parse_show(text, file, &hosts);
-  };
-  const ShowPtr show = read(first.text);
-  const std::vector<fs::path> copies = migration::last_good_files(state_folder(file), file, *show);
-  const auto differs = [&](const fs::path& copy) {
-    try {
-      const ShowPtr last = read(read_text_file(copy));
-      return !productions_to_ask(*last, *show).empty() || moves_a_schedule(*last, *show);
-    } catch (const InputError&) {
-      return false;  // This release needs that file to be edited.
-    }
-  };
-  if (copies.empty() || !std::ranges::all_of(copies, differs)) return;
-  throw InputError(
-      fmt::format("{} takes away or moves what the routers last ran; start on a copy of {} in its place, and "
-                  "then make the change",
-                  file.string(), copies.front().string()));
 }
 
 /// Does nothing if it is there already.
@@ -108,7 +70,6 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
   if (!fs::exists(note)) {
     const ShowFile before = before_first(file, key.identity(), names);
     ShowFile first = pack_show(file, &before, names);
-    check_last_good(file, first);
     first.approval = {.by = by};
     sign(first, key.id, key.key);
     write_once(note, encode(first));
@@ -117,6 +78,11 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
   if (!first || !is_approved(*first, key.id, key.key.public_key()))
     throw InputError(note.string() + ": cannot be read, or is damaged");
   return *first;
+}
+
+void abandon_founding(const fs::path& secrets) {
+  std::error_code ignored;  // The same file is then refused again.
+  if (has_note(secrets, "founding")) fs::remove(note_of(secrets, "founding"), ignored);
 }
 
 void finish_founding(const fs::path& secrets) {
@@ -133,6 +99,16 @@ ShowKey become_another_show(const Show& show) {
   const ShowKey key = draw_show_key(show.secrets);
   write_missing_bundles(show);
   return key;
+}
+
+void replace_show_key(const Show& show) {
+  const auto has_bundle = [&](Id node) { return fs::exists(bundle_file(show, show.nodes.at(node))); };
+  const auto node = std::ranges::find_if(show.node_order, has_bundle);
+  if (node == show.node_order.end())
+    throw InputError(show.secrets.string() + ": has no bundle that names the show; copy a router's here");
+  const bool was_lost = !has_show_key(show.secrets);
+  draw_show_key(show.secrets, load_identity(show, show.nodes.at(*node)).id);
+  if (was_lost) finish_founding(show.secrets);  // Its note may have been lost with it.
 }
 
 }  // namespace framelock

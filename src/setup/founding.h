@@ -16,15 +16,19 @@ bool is_founded(const std::filesystem::path& secrets);
 bool is_being_founded(const std::filesystem::path& secrets);
 
 /// The file of version 1, signed. The first call notes it beside the key, and later ones give the same, so a
-/// founding that was interrupted resumes. Throws an InputError if the note cannot be written, or the file
-/// takes anything from the one that an earlier release last ran here.
+/// founding that was interrupted resumes. Throws an InputError if the note cannot be written.
 ShowFile begin_founding(const std::filesystem::path& file, const std::filesystem::path& secrets,
                         const ShowKey& key, const std::string& by, const NameService& names = ask_system);
+/// A router has refused that file, so none has taken it, and the next try may be with another.
+void abandon_founding(const std::filesystem::path& secrets);
 /// The routers have a version. Throws an InputError if that cannot be noted.
 void finish_founding(const std::filesystem::path& secrets);
 
 /// Draws a new id and key, and puts that id in the folder's bundles. They are then of a show that is yet to
 /// be founded. The old key is kept, under the old id.
 ShowKey become_another_show(const Show& show);
+
+/// Draws a new key for the show that the folder's bundles name, in place of one that is lost or stolen.
+void replace_show_key(const Show& show);
 
 }  // namespace framelock

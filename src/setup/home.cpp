@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include "io/record_folder.h"
+#include "io/store_file.h"
 #include "show/private_file.h"
 #include "show/show_key.h"
 #include "wire/codec.h"
@@ -43,6 +44,11 @@ bool is_locked(const fs::path& path) {
   return folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0;
 }
 
+bool has_store(const NodeConfig& node) {
+  std::error_code unknown;
+  return node.role == Role::kRouter && fs::exists(node.store / kStoreFileName, unknown);
+}
+
 Home::Home(const fs::path& show_file, ShowId show, Id node)
     : show_(show),
       node_(node),
@@ -63,6 +69,10 @@ std::vector<Home> Home::all_for(const fs::path& show_file, std::string_view name
 }
 
 bool Home::exists() const { return RecordFolder::read(folder_, kIdentityRecord).has_value(); }
+
+std::string Home::last_file() const {
+  return decoded<Identity>(RecordFolder::read(folder_, kIdentityRecord)).value_or(Identity{}).file;
+}
 
 std::optional<Version> Home::version() const {
   return decoded<Version>(RecordFolder::read(folder_, kVersionRecord));

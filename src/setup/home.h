@@ -19,6 +19,9 @@ std::filesystem::path resolved(const std::filesystem::path& path);
 /// Whether a process has a lock on that folder.
 bool is_locked(const std::filesystem::path& path);
 
+/// Whether the node is a router whose store is on this machine.
+bool has_store(const NodeConfig& node);
+
 /// How a node was last started.
 struct Identity {
   ShowId show{};
@@ -40,6 +43,8 @@ class Home {
   const std::filesystem::path& folder() const { return folder_; }
   /// Whether the node has ever run here.
   bool exists() const;
+  /// As in Identity. Empty if it has never run here.
+  std::string last_file() const;
   /// Empty if it has none.
   std::optional<Version> version() const;
 

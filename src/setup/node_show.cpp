@@ -53,6 +53,8 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
                                  to_string(version_.show)));
   }
   if (version_.number == 0) version_.file.show_key = identity_.key;
+  if (version_.number == 0 && role == Role::kRouter && !is_founded(show_->secrets))
+    upgrade_guard_.emplace(file, version_.file, home_.node());
   migration::move_old_notes(state_folder(file), *show_, home_.node(), home_.folder());
 
   if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets)))
@@ -134,6 +136,7 @@ NodeShow::Step NodeShow::take(Version version) {
   if (!next->nodes.contains(home_.node()))
     throw InputError(
         fmt::format("{} is not in version {} of the show, and so it stops", name, version_.number));
+  if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
 }

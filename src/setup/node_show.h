@@ -5,6 +5,7 @@
 #include "node/status.h"
 #include "setup/home.h"
 #include "setup/own_file.h"
+#include "setup/upgrade.h"
 #include "setup/wish.h"
 
 namespace framelock {
@@ -41,6 +42,8 @@ class NodeShow {
   Step meet(Records& store);
   /// The show of that store, if it is not this one.
   std::optional<ShowId> other_show() const { return other_show_; }
+  /// Only a router that started with no version has one.
+  const std::optional<UpgradeGuard>& upgrade_guard() const { return upgrade_guard_; }
 
   void note_started();
   /// A person has stopped the node.
@@ -63,7 +66,6 @@ class NodeShow {
   ShowPtr with_store_resolved(ShowPtr show);
   Step use(ShowPtr next);
   bool have_all_routers_stopped() const;
-  void judge_file_after_crash();
 
   NameService names_;
   std::string given_name_;
@@ -79,6 +81,7 @@ class NodeShow {
   bool has_started_ = false;
   bool is_marked_stopped_ = false;
   std::optional<ShowId> other_show_;
+  std::optional<UpgradeGuard> upgrade_guard_;
   Descriptor use_of_home_;
   Wish wish_;
 };

@@ -47,6 +47,7 @@ std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) t
   // The catalogue may have yet to start on a first version that has arrived.
   if (may_found && !is_founding_over_ && (in_force.number == 0 || is_being_founded(show.secrets))) {
     ShowFile first = begin_founding(file_.path(), show.secrets, *key, kByFirstStart, names_);
+    founding_in_ = show.secrets;
     founding_trouble_.clear();
     return first;
   }
@@ -97,6 +98,7 @@ void Wish::hear(const ApplyAnswer& answer) {
     is_founding_over_ = answer.result != ApplyResult::kUnknown;
     return;
   }
+  if (asked_for == Kind::kFound) abandon_founding(founding_in_);
   if (answer.result == ApplyResult::kOvertaken) {
     awaited_version_ = asked_at_version_ + 1;
     return;

@@ -49,6 +49,7 @@ class Wish {
   std::optional<Kind> asking_for_;  ///< kNone if that wish has been replaced.
   std::uint64_t asked_at_version_ = 0;
   std::uint64_t awaited_version_ = 0;
+  std::filesystem::path founding_in_;  ///< The folder that has the note.
   bool is_founding_over_ = false;
   std::string refusal_;
   std::string founding_trouble_;

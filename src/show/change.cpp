@@ -10,11 +10,12 @@ namespace framelock {
 
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
                       const ChangeOptions& options, const NameService& names) {
-  if (key.id != in_force.show || key.key.public_key() != in_force.file.show_key) {
+  if (key.id != in_force.show) {
     throw InputError(fmt::format("the key here is that of show {}, and this is show {}", to_string(key.id),
                                  to_string(in_force.show)));
   }
   ShowFile before = in_force.file;
+  before.show_key = key.key.public_key();
   if (options.is_off_air) before.pins.workers.clear();
   Version next{.show = in_force.show, .number = in_force.number + 1, .file = pack_show(file, &before, names)};
   const ShowPtr from = read_show(in_force, {file});

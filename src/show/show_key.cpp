@@ -34,8 +34,8 @@ std::optional<ShowKey> read_show_key(const std::filesystem::path& secrets) {
   return key;
 }
 
-ShowKey draw_show_key(const std::filesystem::path& secrets) {
-  ShowKey key{.key = {draw_secret()}};
+ShowKey draw_show_key(const std::filesystem::path& secrets, ShowId id) {
+  ShowKey key{id, {draw_secret()}};
   while (key.id == ShowId{}) std::memcpy(&key.id, draw_secret().data(), sizeof key.id);
   write_secret_file(
       show_key_file(secrets),

@@ -31,7 +31,7 @@ std::filesystem::path show_key_file(const std::filesystem::path& secrets);
 bool has_show_key(const std::filesystem::path& secrets);
 /// Empty if the folder has none. Throws an InputError if it is damaged, or open to other users.
 std::optional<ShowKey> read_show_key(const std::filesystem::path& secrets);
-/// Draws an id and a key, and writes them in place of any that the folder has.
-ShowKey draw_show_key(const std::filesystem::path& secrets);
+/// Draws a key, and an id if none is given, and writes them in place of any that the folder has.
+ShowKey draw_show_key(const std::filesystem::path& secrets, ShowId id = {});
 
 }  // namespace framelock

@@ -110,8 +110,8 @@ outputs = 2
 
 TEST_F(LiveApply, AddsAVenueAndASlateEverywhereAndReachesANodeThatWasDown) {
   nodes.erase("h/receiver");
-  ASSERT_EQ(run_command({"ffmpeg", "-f", "lavfi", "-i", "nullsrc=s=640x360,geq=random(1)*255:128:128",
-                         "-frames:v", "1", scratch / "engineer/slate.png"})
+  ASSERT_EQ(run_command({"ffmpeg", "-f", "rawvideo", "-pix_fmt", "rgb24", "-s", "640x360", "-i",
+                         "/dev/urandom", "-frames:v", "1", scratch / "engineer/slate.png"})
                 .status,
             0);
   ASSERT_GT(fs::file_size(scratch / "engineer/slate.png"), 256 << 10)
@@ -183,6 +183,59 @@ TEST_F(LiveApply, WaitsForAnOrderWhenEveryRouterHasLostItsSchedules) {
   ASSERT_TRUE(status_says("start_needs_order")) << status();
   EXPECT_THAT(succeed({"start", "-s", file, "world"}), HasSubstr("The catalogue waits for an order too"));
   EXPECT_TRUE(can_take("world/out1", "v1/cam3")) << status();
+}
+
+TEST_F(LiveApply, KeepsItsSchedulesWhenTheEngineersFolderIsLostAndThenRefusesTheOldKey) {
+  succeed({"lock", "-s", file, "world/out1"});
+  fs::copy(scratch / "engineer", scratch / "lost", fs::copy_options::recursive);
+  fs::remove_all(scratch / "engineer/secrets");
+  fs::copy(folder_of("h/r1") / "secrets", scratch / "engineer/secrets", fs::copy_options::recursive);
+  fs::copy(scratch / "lost/secrets/engineer.token", scratch / "engineer/secrets");
+  EXPECT_THAT(run_framelock({"apply", file}).output, HasSubstr("--new-key"));
+  succeed({"secrets", file, "--new-key"});
+  const std::string more = replaced(first, "outputs = 2", "outputs = 3");
+  EXPECT_THAT(apply(more).output, HasSubstr("Refused"));
+
+  for (auto& [name, node] : nodes) {
+    hand_out(name);
+    node.signal(SIGHUP);
+  }
+  EXPECT_TRUE(eventually([&] { return apply(more).status == 0; })) << logs();
+  EXPECT_TRUE(can_take("world/out3", "v1/cam4"));
+  EXPECT_EQ(output(0)["locked_by"], "anna");
+  EXPECT_THAT(run_framelock({"apply", scratch / "lost/show.toml"}).output, HasSubstr("Refused"));
+}
+
+TEST_F(LiveApply, WritesNoSdpFileUnderANumberThatTheVersionDoesNotHave) {
+  const auto with = [&](const std::string& destinations) {
+    return replaced(first, "cameras = 4",
+                    fmt::format(R"(cameras = 4
+camera = {{ name = "main", rtp = "{}:5004", format = "jpeg 64x64" }})",
+                                ip)) +
+           fmt::format(R"(output = {{ name = "air", format = "jpeg 64x64", rtp = [{}] }})", destinations);
+  };
+  const std::string second = fmt::format(R"({{ to = "{}:5008" }})", ip);
+  ASSERT_EQ(apply(with(fmt::format(R"({{ to = "{}:5006" }}, {})", ip, second))).status, 0);
+  ASSERT_EQ(apply(with(second)).status, 0);
+
+  const fs::path machine = folder_of("h/receiver");
+  nodes.erase("h/receiver");
+  fs::remove_all(machine);
+  hand_out("h/receiver");
+  fs::copy(file, machine);
+  for (const std::string& router : kRouters) nodes.at(router).signal(SIGSTOP);
+  start("receiver", "h/receiver");
+  std::this_thread::sleep_for(1s);
+  for (const std::string& router : kRouters) nodes.at(router).signal(SIGCONT);
+  std::set<std::string> names;
+  EXPECT_TRUE(eventually([&] {
+    std::error_code busy;
+    for (const fs::path& each : fs::recursive_directory_iterator(machine / "sdp", busy)) {
+      if (each.extension() == ".sdp") names.insert(each.filename());
+    }
+    return names.contains("air.2.sdp");
+  }));
+  EXPECT_THAT(names, testing::ElementsAre("air.2.sdp"));
 }
 
 TEST_F(LiveApply, BecomesAnotherShowOnlyAfterAskingAndResettingItsRouters) {

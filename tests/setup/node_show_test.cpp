@@ -7,8 +7,11 @@
 
 #include <csignal>
 
+#include "io/store.h"
+#include "migration/notes.h"
 #include "setup/founding.h"
 #include "show/change.h"
+#include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/shows.h"
@@ -193,16 +196,71 @@ TEST_F(NewFolder, WaitsWithAnAlarmUntilTheNoteOfItsFoundingCanBeWritten) {
   EXPECT_TRUE(node->next_request(std::nullopt));
 }
 
-TEST_F(NewFolder, IsNotFoundedOnAFileThatTakesFromWhatAnEarlierReleaseRan) {
-  const std::string key = file.string() + "\nlondon/r2";
-  fs::create_directories(scratch / "stores/.last-good");
-  scratch.write(fmt::format("stores/.last-good/{:016x}.toml", XXH3_64bits(key.data(), key.size())),
-                replaced(first, "outputs = 3", "outputs = 4"));
+/// An earlier release has run `first` here.
+class OldFolder : public NewFolder {
+ protected:
+  void leave_copy() const {
+    write_private_file(migration::last_good_file(scratch / "stores", file, "london/r2"), first);
+  }
+  void leave_store() const {
+    fs::create_directories(store.parent_path());
+    fs::copy(SOURCE_DIR "/tests/store/fixtures/rich-show-1.0.0/schedule.db", store);
+  }
+  std::string verdict_on(const std::string& text, const std::string& router = "london/r1") {
+    edit(text);
+    return refusal([&] { start(router); });
+  }
+  std::string objection_to(const std::string& text) const {
+    return node->upgrade_guard().value().objection_to(pack_show_text(text)).value_or("");
+  }
+
+  fs::path store = scratch / "stores/london/r1/schedule.db";
+  std::string renamed = replaced(first, "name = \"world\"", "name = \"final\"");
+};
+
+TEST_F(OldFolder, StartsNoRouterOnAFileThatTakesFromTheLastGoodOne) {
+  leave_copy();
+  leave_store();
+  EXPECT_THAT(verdict_on(replaced(first, "outputs = 3", "outputs = 2")), HasSubstr("takes an output"));
+  EXPECT_THAT(verdict_on(renamed), HasSubstr("lacks the production world"));
+  EXPECT_THAT(verdict_on("stores = \"large\"\n" + first), HasSubstr("leaves the store"));
+  EXPECT_EQ(verdict_on(replaced(farther, "outputs = 3", "outputs = 5")), "nothing was refused");
+  EXPECT_TRUE(request);
+}
+
+TEST_F(OldFolder, GoesByItsStoresIfNoFileWasKept) {
+  leave_store();
+  EXPECT_THAT(verdict_on(renamed), HasSubstr("has the production final, of which the store"));
+  EXPECT_THAT(verdict_on("stores = \"large\"\n" + first), HasSubstr("leaves the store"));
+  EXPECT_THAT(verdict_on(replaced(first, "name = \"london\"", "name = \"paris\""), "paris/r1"),
+              HasSubstr("leaves the store"));
+  EXPECT_EQ(verdict_on(farther), "nothing was refused");
+}
+
+TEST_F(OldFolder, ObjectsToAFoundingFromElsewhereEvenOnceItsStoreHasBeenMigrated) {
+  leave_store();
+  lose_key();
   start("london/r1");
-  EXPECT_FALSE(request);
-  EXPECT_THAT(alarms(), HasSubstr("takes away or moves what the routers last ran"));
-  edit(replaced(farther, "outputs = 3", "outputs = 5"));
-  EXPECT_TRUE(node->next_request(std::nullopt));
+  { const SqliteStore opened(store.parent_path(), real_platform(), *node->show()); }
+  start("london/r1");
+  EXPECT_THAT(objection_to(renamed), HasSubstr("lacks the production world"));
+  EXPECT_EQ(objection_to(farther), "");
+}
+
+TEST_F(OldFolder, HasNoSayInTheFoundingOfAnotherShow) {
+  leave_copy();
+  start("london/r1");
+  commit();
+  become_another_show(*node->show());
+  EXPECT_EQ(verdict_on(renamed), "nothing was refused");
+}
+
+TEST_F(NewFolder, IsFoundedOnAMendedFileAfterARefusal) {
+  start("london/r1");
+  node->hear({ApplyResult::kRefused, 0, {"it lacks a production"}});
+  edit(farther);
+  start("london/r1");
+  EXPECT_EQ(request.value().text, farther);
 }
 
 TEST_F(Folder, StartsOnItsLastVersionWhateverHasBecomeOfTheFile) {
@@ -527,6 +585,22 @@ TEST_F(Folder, KnowsItsVersionAndItsCrashUnderAnyNameOfTheFile) {
   start("v1");
   EXPECT_TRUE(node->follows_crash());
   EXPECT_EQ(node->version(), in_force);
+}
+
+TEST_F(Folder, RefusesASecondFileThatHasItsSecretsAndOtherStoresUntilTheFirstHasGone) {
+  for (const std::string stores : {"stores", "copies"}) {
+    fs::create_directories(scratch / stores / "london/r1");
+    scratch.write(stores + "/london/r1/schedule.db", "takes");
+  }
+  for (const std::string stores : {"empty", "copies"}) {
+    file = scratch.write("rehearsal.toml", "stores = \"" + stores + "\"\n" + farther);
+    for (const char* name : {"london/r1", "v1"})
+      EXPECT_THAT(refusal([&] { start(name); }),
+                  HasSubstr("has the secrets of show.toml but none of its stores"));
+  }
+  fs::remove(scratch / "show.toml");
+  start("london/r1");
+  EXPECT_EQ(node->self().store, scratch / "copies/london/r1");
 }
 
 TEST_F(Folder, KnowsOfACrashAndOfAStopOnAFullDisk) {

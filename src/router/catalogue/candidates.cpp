@@ -46,7 +46,7 @@ bool Candidates::take(MonoTime now, Id from, const ApplyRequest& request) {
   const auto file = parts.shelf().assemble(request.file);
   const VersionPtr in_force = node_.versions().published();
   if (!file || file->approval.follows != request.follows || begins_catalogue(*file) ||
-      !is_approved(*file, in_force->show, in_force->file.show_key)) {
+      !is_approved(*file, in_force->show, node_.show_key())) {
     candidates_.erase(key);
     return false;
   }

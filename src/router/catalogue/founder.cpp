@@ -28,9 +28,13 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
   if (!fetch_->is_done()) return std::nullopt;
   if (!is_approved_) {
     const auto file = versions.parts().shelf().assemble(listing);
-    const VersionPtr in_force = versions.published();
     is_approved_ = file && file->approval.follows == request.file.follows && begins_catalogue(*file) &&
-                   is_approved(*file, node_.show().id, in_force ? in_force->file.show_key : node_.show_key());
+                   is_approved(*file, node_.show().id, node_.show_key());
+    if (auto objection =
+            is_approved_ && request.file.follows == 0 ? versions.object_to_founding(*file) : std::nullopt) {
+      is_approved_ = false;
+      return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {*std::move(objection)}}}};
+    }
   }
   if (!is_approved_)
     return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {std::string(kNotSigned)}}}};
