@@ -34,3 +34,11 @@ cost protection. They apply only to a queue that comes back, which on 72 seeds l
 Three seeds of 108 still have repeats in those 8 s, which hold the whole squeeze.
 In seeds 12 and 61 the backlogs of cold takes set out within 30 ms of the squeeze, and the queue overflows 40 to 90 ms into it. The round trip is 60 ms, and a report needs a period or two
 more, so no news can be in time. A gentler backlog would help, at the price of every cold cut. In seed 48 four cameras on air need all 35 Mbit/s even when Lean, and meet a queue that is already full.
+
+## When the seeds moved
+The catalogue shifted every simulation's random draws, and two tests that had passed on their seeds failed.
+
+- The scene had repeats on 2 seeds of 80 both before (12 and 61) and after (36 and 61). In seed 36 two cold takes, 26 ms apart, meet the first queue. The lost frame was captured 30 ms before the venue's
+  first report of it, so it is the case above. The test had four seeds on which that did not happen. It now has ten, and the rule itself: only a frame from the last delay before the first news may be lost.
+  A first draft said 100 ms, and failed on seed 61, which loses a frame from 120 ms before.
+- Twin gateways went Lean though shedding was enough. The wait for a cut to show counted the queue as it was first reported, 22 ms, and it grew to 100. The wait now grows with the queue.

@@ -31,12 +31,13 @@ constexpr double kFirstStep = 0.04;
 
 bool LoadBudget::update(const LoadSample& load, double one_copy, Duration period) {
   std::shift_right(recent_.begin(), recent_.end(), 1);
-  const Period& latest = recent_[0] = {load.burst_rate / one_copy, load.rate / one_copy, load.standing};
+  const Period& latest =
+      recent_[0] = {load.burst_rate / one_copy, load.rate / one_copy, load.standing, load.is_sudden};
   // A longer way comes in one step, and a queue grows.
   const bool is_growing =
       !load.was_idle &&
       latest.standing > std::max({kKeptQueue, load.noise, recent_[1].standing + kLeastGrowth}) &&
-      recent_[1].standing > recent_[2].standing + kLeastGrowth;
+      (recent_[1].was_sudden || recent_[1].standing > recent_[2].standing + kLeastGrowth);
   // Frames that may leave only late in their period can overrun the window, at a port that then stands idle.
   const bool has_overrun = has_broken_frame_ && std::max(latest.standing, recent_[1].standing) <= kKeptQueue;
   overrun_ = std::max(scaled(overrun_, kOverrunKept),

@@ -40,6 +40,7 @@ class LoadBudget {
     double burst_copies = kOpen;
     double copies = kOpen;
     Duration standing{};
+    bool was_sudden = false;
   };
 
   double usual_copies() const;

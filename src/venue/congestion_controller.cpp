@@ -1,6 +1,7 @@
 #include "venue/congestion_controller.h"
 
 #include <cmath>
+#include <utility>
 
 namespace framelock {
 namespace {
@@ -91,9 +92,13 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
     cut(now, demand);
     if (cannot_wait) state_ = State::kLean;
     next_cut_ = now + 2 * round_trip + queue;
+    queue_at_cut_ = queue;
   }
   // Until the cut can have shown, the queue's growth says nothing of whether it was enough.
-  if (now < next_cut_ - round_trip / 2) answered_queue_ = queue;
+  if (now >= next_cut_ - round_trip / 2) return;
+  answered_queue_ = queue;
+  // What it sent after the cut waits behind all that was sent before, which only now shows.
+  if (queue > queue_at_cut_) next_cut_ += queue - std::exchange(queue_at_cut_, queue);
 }
 
 /// Loss without a queue is more likely a bad link than a full one, and then parity is what saves the picture.

@@ -83,6 +83,7 @@ class CongestionController {
   Duration answered_queue_{};  ///< A queue that has not grown beyond this is draining.
 
   double on_air_at_cut_ = 0;
+  Duration queue_at_cut_{};
   MonoTime last_cut_;
   MonoTime next_cut_;
   MonoTime next_step_;  ///< Toward Open.

@@ -3,7 +3,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "fabric/fabric.h"
-#include "sim/show/play.h"
 
 namespace framelock::sim {
 namespace {
@@ -47,16 +46,31 @@ TEST(Congestion, PreviewsAreShedAndCutsStillLand) {
   EXPECT_GT(fabric.finish().acked, 20);
 }
 
-// On these seeds cold takes crowd the paths, or a take goes to a preview whose frames the queue has dropped.
-TEST(Congestion, CutsAtTheStartOfASqueezeOrOfItsReturnCostNoFrame) {
-  for (const std::uint64_t seed : {19, 24, 36, 42}) {
-    Scene scene = squeezed(8, "mbps = 35");
-    scene.production = R"(survive = "router")";
-    scene.operators = "per_minute = 200, preview_share = 1, exact_share = 0";
-    const Outcome outcome = play(drill::parse_drill(scene.text(), "scene", {.seed = seed}));
-    EXPECT_TRUE(outcome.passed()) << "seed " << seed << "\n" << outcome.to_string();
+class CutsInASqueeze : public testing::TestWithParam<int> {};
+
+// Cold takes crowd the paths, or a take goes to a preview whose frames the queue has dropped. Backlogs can
+// overflow the first queue within a round trip, so only frames then on their way, with no news of it, may be
+// lost.
+TEST_P(CutsInASqueeze, CostNoFrameOnceTheVenueHasHeardOfIt) {
+  Scene scene = squeezed(8, "mbps = 35");
+  scene.production = R"(survive = "router")";
+  scene.operators = "per_minute = 200, preview_share = 1, exact_share = 0";
+  scene.seed = GetParam();
+  Fabric fabric(scene);
+  fabric.run_to(1s);
+  fabric.world.run_until([&] { return !fabric.alarms("v1", "congested").empty(); }, 6s);
+  const FrameNumber heard = fabric.show->rate.frame_at(fabric.world.now());
+  fabric.finish(drill::kExpected);
+  EXPECT_THAT(fabric.waived_finding.examples, testing::Each(HasSubstr("repeat")));
+  for (const auto& [key, stream] : fabric.record().streams) {
+    for (const drill::Row& row : stream.rows) {
+      if (!key.handed_on() || row.picture || row.at < World::kStart + Fabric::kOpening) continue;
+      EXPECT_THAT(heard - row.frame, testing::AllOf(testing::Ge(0), testing::Le(10)))
+          << "frames before the news";
+    }
   }
 }
+INSTANTIATE_TEST_SUITE_P(Seeds, CutsInASqueeze, testing::Values(1, 2, 3, 4, 12, 19, 24, 36, 42, 61));
 
 // Until its cut is booked, the full paths carry both the new camera and the one that it replaces.
 TEST(Congestion, ATakeDoesNotWaitForABacklogThatWillNotBeSent) {
