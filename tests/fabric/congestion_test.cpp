@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "fabric/fabric.h"
+#include "sim/show/play.h"
 
 namespace framelock::sim {
 namespace {
@@ -44,6 +45,17 @@ TEST(Congestion, PreviewsAreShedAndCutsStillLand) {
   Fabric fabric(scene);
   EXPECT_THAT(fabric.first_alarm("v1", "congested", 7s), HasSubstr("full"));
   EXPECT_GT(fabric.finish().acked, 20);
+}
+
+// On these seeds cold takes crowd the paths, or a take goes to a preview whose frames the queue has dropped.
+TEST(Congestion, CutsAtTheStartOfASqueezeOrOfItsReturnCostNoFrame) {
+  for (const std::uint64_t seed : {19, 24, 36, 42}) {
+    Scene scene = squeezed(8, "mbps = 35");
+    scene.production = R"(survive = "router")";
+    scene.operators = "per_minute = 200, preview_share = 1, exact_share = 0";
+    const Outcome outcome = play(drill::parse_drill(scene.text(), "scene", {.seed = seed}));
+    EXPECT_TRUE(outcome.passed()) << "seed " << seed << "\n" << outcome.to_string();
+  }
 }
 
 class CutsInASqueeze : public testing::TestWithParam<int> {};
