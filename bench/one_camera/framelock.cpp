@@ -122,8 +122,8 @@ class Framelock final : public Carrier {
       : show_(show_for(course)),
         venue_host_(config("v1"), real_platform()),
         router_host_(config("london/r1"), real_platform()),
-        venue_(setup("v1", venue_host_)),
-        router_(setup("london/r1", router_host_), course.delay, std::move(deliver)) {
+        venue_(setup("v1", venue_host_, venue_records_)),
+        router_(setup("london/r1", router_host_, router_records_), course.delay, std::move(deliver)) {
     const auto give_up = [](const std::exception_ptr& failure) { std::rethrow_exception(failure); };
     move_to(End::kReceiver);
     router_host_.start(router_, give_up);
@@ -138,11 +138,13 @@ class Framelock final : public Carrier {
 
  private:
   const NodeConfig& config(std::string_view name) const { return show_->nodes.at(id_of(name)); }
-  NodeSetup setup(std::string_view name, Host& host) const {
-    return {show_, id_of(name), Bundle{}.derive(config(name).key()).value_or(Bundle{}), host};
+  NodeSetup setup(std::string_view name, Host& host, Records& records) const {
+    return {show_, id_of(name), Bundle{}.derive(config(name).key()).value_or(Bundle{}), host, records};
   }
 
   ShowPtr show_;
+  VolatileRecords venue_records_;
+  VolatileRecords router_records_;
   ProcessHost venue_host_;
   ProcessHost router_host_;
   Venue venue_;

@@ -86,7 +86,7 @@ OwnFile::Note OwnFile::next_note(const Version& version, const Show& plain, Mome
 }
 
 ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
-  const ShowPtr plain = read_show(version, {path_});
+  ShowPtr plain = read_show(version, {path_});
   matches_ = show_ && digest_of(*show_) == digest_of(*plain);
   if (version.number == 0) return plain;
 
@@ -97,7 +97,7 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   ShowPtr show = with(note.differ);
   if (const LocalValues last = note_.value_or(Note{}).differ;
       note.differ != last && show->nodes.contains(node_)) {
-    const ShowPtr before = with(last);
+    ShowPtr before = with(last);
     const NodeConfig& was = before->nodes.at(node_);
     const auto cause = moment == Moment::kReload ? why_restart(*before, was, *show) : std::nullopt;
     if (cause) throw InputError(*cause);
