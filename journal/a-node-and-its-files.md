@@ -56,7 +56,8 @@ A router cannot tell that the whole show was stopped, but in one folder it can s
 then judge the same edit as one on air, and refuse it. So a router keeps its mark until the edit is settled. All three then ask for the same signed file.
 
 The show comes up on the old version first, and takes the edit a moment later. Writing the new version straight into the stores would avoid that, but would be a
-second way to change a show, in which no production is asked about its bookings.
+second way to change a show, in which no production is asked about its bookings. But a script that waited until the show was live then worked on the old file, and lost its connection
+as the desk restarted. So a router gives desks nothing until its edit is settled, or for 8 s, since nothing on air may need the catalogue.
 
 A router that must restart for a version waits 1.5 s first. New workers or addresses move its ports, and a node on the old version could then never fetch the new.
 One that is cut off for longer must `join` again. In that wait a desk that had restarted for a new rate read the routers' views at the wrong frames, and showed the first camera as on air.
@@ -103,7 +104,34 @@ After a power cut with an edit on disk and a spare down, pictures were back in 1
 Two guesses were wrong. `framelock start` first looked once for the catalogue's `start_needs_order`, but that alarm comes 4 s after the production's, so the order was lost.
 It now waits until the catalogue either votes or asks. And `check --from` was first left to `apply`, which would have broken scripts that go by its exit status, so it keeps its forecast.
 
+## Upgrades of real shows
+
+`tests/setup/upgrade_from.py` runs a show on a release's own program, kills every node, and upgrades it, in one folder and in six. It first tries a file that must be refused.
+That found a loss which the stored fixtures could not: the routers refused the file, but the receiver ran it as version 0, and dropped the NMOS connection of an output that it lacked.
+So version 0 now rewrites no connections and writes no SDP file. After that, one run from each of `2acd2c6`, `5b4627a`, `d6471da` and `d0140889` kept everything.
+The first two have no pages or NMOS. A killed process leaves its unsynced writes to the kernel, so this is a crash of every node, and not of their disks.
+
+## The scripts of earlier bugs
+
+The scripts that found the bugs of earlier releases use only the manual's interfaces, so they were run again, once each, on a busy machine. These are outdated:
+
+| script | why | its promise is now in |
+| --- | --- | --- |
+| `no_show_differs_for_an_offset_or_a_destination` | A node can no longer miss a reload. | `LiveApply.AddsAVenue*` |
+| `output_removed_while_a_router_is_down_lives_on`, `production_added_again_wakes_its_old_schedule` | They remove a booked output by a reload, which is now refused by name. | `Eras.*`, `*Removal*` |
+| `old_disk_beats_two_current_ones`, `one_old_disk_outvotes_two_good_ones`, `old_disk_puts_two_running_routers_out` | They empty every store, and expect a first start. With `apply --new` there, the first passes. The others wait for the old disk's vote, which now needs `reset`. | `LiveApply.BecomesAnother*`, `ChangeStorms` |
+| `free_sound_dies_when_time_goes_back`, `receiver_grows_after_time_is_corrected`, `free_sound_after_a_clock_correction --routers` | The same, to put the time back. An order does that, and keeps the bookings. | `*Ahead*` |
+| `known_5_aired_cut_is_not_in_the_log` | It starts on three copied stores, which needs an order. | the known bug of that name |
+| `expired_token_works_after_going_back` | It upgrades without `framelock secrets`, and goes back without the old bundles. | the changelog's steps |
+| `pages_lost_as_routers_move` | It compares a whole answer, which has gained `ids` and `version`. | its twin `pages_lost_as_routers_move_in_turn` passes |
+
+`old_schedule_returns_with_its_rate` and `known_27_full_disk_keeps_a_peer_out` cannot be set up on `d0140889` either.
+
+One more showed that `POST /v1/starts` no longer started a show that had lost two disks, since only `framelock start` ordered the catalogue. A desk now passes each order to the
+catalogue's routers too, and one that has the show's key beside it signs it.
+
 ## What it gives up
 
 - A script that empties every store no longer gets a first start. It must found another show.
+- A show's first start needs a router in each of up to three hubs, where one hub was enough. Two could not tell that the third already holds the show.
 - A receiver writes no SDP file until it has a version, since only that settles the numbers in the files' names.

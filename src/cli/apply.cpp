@@ -253,13 +253,10 @@ void apply(const ApplyOptions& options, DeskClient desk) {
 void order_catalogue_if_it_waits(const DeskClient& desk) {
   if (!does_catalogue_wait(desk)) return;
   const ShowKey key = require_key(*load_show(desk.show_file()));
-  Version version = fetch_version(desk);
-  version.file.approval = {.follows = version.number, .by = this_user()};
-  version.file.approval.orders_catalogue = true;
-  sign(version.file, key.id, key.key);
+  const Version version = fetch_version(desk);
   fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
              version.number);
-  const json answer = desk.post_bytes("/v1/versions", encode(version.file));
+  const json answer = desk.post_bytes("/v1/versions", encode(prepare_order(version, key, this_user())));
   // If its routers do not answer, the production does not start either, and that names them.
   if (answer["result"] == "refused") refuse(answer["objections"], "");
 }

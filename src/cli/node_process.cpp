@@ -16,6 +16,9 @@ namespace {
 /// Nodes may start in any order, so one that has no version says nothing of it at first.
 constexpr Duration kFirstVersionPatience = 5s;
 
+/// A router waits this long for an edit to be applied at its start. Nothing on air may need the catalogue.
+constexpr Duration kEditPatience = 8s;
+
 /// A router that restarts for a version may then be where nodes on the old one cannot reach it. So it first
 /// gives them time to fetch the new one.
 constexpr Duration kFetchTime = 1500ms;
@@ -65,6 +68,11 @@ NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rt
     versions_.post(std::move(version));
     wake_main_thread();
   });
+  if (show_.is_edit_pending()) node.versions().edit_awaited_until = platform().now() + kEditPatience;
+  node.versions().on_catalogue_order = [this, &node] {
+    orders_.post(node.show().version);
+    wake_main_thread();
+  };
   host_.start(node, [this](std::exception_ptr failure) {
     failures_.post(std::move(failure));
     kill(getpid(), SIGTERM);
@@ -92,11 +100,14 @@ NodeShow::Step NodeProcess::serve(Node& node) {
   tell_up();
   ask_catalogue(node);
   prepare(*show_.show());
-  while (true) {
+  for (bool awaits_edit = true;;) {
+    if (!show_.is_edit_pending() && std::exchange(awaits_edit, false))
+      node.post([&node](MonoTime now) { node.versions().edit_awaited_until = now; });
     alarms_.publish(show_.alarms(platform().now() - started > kFirstVersionPatience));
     const int signal = sigtimedwait(&signals_, nullptr, &kBetweenLooks);
     if (signal == SIGINT || signal == SIGTERM) return Step::kNone;
     for (const ApplyAnswer& answer : answers_.take()) show_.hear(answer);
+    for (const std::uint64_t version : orders_.take()) show_.order_catalogue(version);
     Step step = Step::kNone;
     if (const auto versions = versions_.take(); !versions.empty())
       step = take_version(node, *versions.back());

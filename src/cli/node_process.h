@@ -56,6 +56,7 @@ class NodeProcess {
   Mailbox<std::exception_ptr> failures_;
   Mailbox<VersionPtr> versions_;
   Mailbox<ApplyAnswer> answers_;
+  Mailbox<std::uint64_t> orders_;  ///< For the catalogue, each as the version at which it came.
   Latest<std::vector<Alarm>> alarms_;
   Latest<std::string> bundle_refusal_;
 };

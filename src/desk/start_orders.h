@@ -28,6 +28,8 @@ class StartOrders {
       order.due = now + kEvery;
       for (const Id router : node_.show().productions.at(production).routers)
         node_.send(now, router, Topic::kWatch, ViewRequest{production, StartOrder{}});
+      for (const Id router : node_.show().catalogue)
+        node_.call(now, router, Topic::kWatch, ViewRequest{catalogue::kId, StartOrder{}});
     }
     return now + kEvery;
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "nmos/rules.h"
+#include "show/provisional.h"
 
 namespace framelock::nmos {
 namespace {
@@ -75,7 +76,7 @@ void PatchBay::reload(ShowPtr show, Machine machine) {
       troubles_[key] = "its scheduled activation was dropped, since the stream has changed";
   }
   settle();
-  save();
+  if (!is_provisional(*file_)) save();
 }
 
 void PatchBay::restore(const std::string& record) {
@@ -84,7 +85,7 @@ void PatchBay::restore(const std::string& record) {
   settle();
   if (!saved.damage().empty()) throw Refusal(saved.damage());
   saved_ = record;
-  save();
+  if (!is_provisional(*file_)) save();
 }
 
 void PatchBay::follow(std::string_view twins_record, ShowTime now) {

@@ -12,6 +12,7 @@
 #include "nmos/registration.h"
 #include "node/channel.h"
 #include "show/private_file.h"
+#include "show/provisional.h"
 #include "show/setting.h"
 
 namespace framelock::nmos {
@@ -52,8 +53,7 @@ class Server::Parts final : private http::Handler {
       : platform_(platform),
         config_(show->nodes.at(self).nmos),
         file_(std::move(show)),
-        bay_(file_, self, this_machine(),
-             [this](const std::string& record) { write_private_file(config_.store, record); }) {
+        bay_(new_bay(self, this_machine())) {
     const http::Headers cors{{"access-control-allow-origin", "*"},
                              {"access-control-allow-methods", "GET, PUT, POST, PATCH, HEAD, OPTIONS"},
                              {"access-control-allow-headers", "Content-Type, Accept"}};
@@ -85,8 +85,12 @@ class Server::Parts final : private http::Handler {
 
   void reload(const ShowPtr& show) {
     thread_.post([this, show] {
-      file_ = show;
-      bay_.reload(file_, bay_.machine());
+      if (is_provisional(*std::exchange(file_, show))) {
+        bay_ = new_bay(bay_.node().id, bay_.machine());
+        restore();
+      } else {
+        bay_.reload(file_, bay_.machine());
+      }
       poll();
     });
   }
@@ -115,6 +119,11 @@ class Server::Parts final : private http::Handler {
 
     const NodeConfig& node() const { return show->nodes.at(self); }
   };
+
+  PatchBay new_bay(Id self, Machine machine) const {
+    return {file_, self, std::move(machine),
+            [this](const std::string& record) { write_private_file(config_.store, record); }};
+  }
 
   /// A file that is damaged must not keep the node off the air, nor be overwritten.
   void restore() {

@@ -37,6 +37,9 @@ struct Node::Parts final : Mesh::Owner {
   }
 
   void deliver(MonoTime now, const Message& message) override {
+    if (now < versions.edit_awaited_until &&
+        (message.topic == Topic::kWatch || message.topic == Topic::kCommand))
+      return;
     if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
     } else if (message.topic == Topic::kReachRequest) {

@@ -22,6 +22,10 @@ class Versions {
   /// Why a router will not have the show founded on that file, if it will not.
   std::function<std::optional<std::string>(const ShowFile&)> object_to_founding =
       [](const ShowFile& /*first*/) { return std::nullopt; };
+  /// A supervisor has ordered a start, and the catalogue waits too. Only the show's key can order that.
+  std::function<void()> on_catalogue_order = [] {};
+  /// The file was edited while the show was stopped. Until that is settled, the router is not live to desks.
+  MonoTime edit_awaited_until = MonoTime::min();
   /// It must have signed a file. It is the bundle's, so whoever hands those out can replace a lost one.
   PublicKey show_key{};
   /// The last that it was given, or else the one on disk at the start. Null if there is none.

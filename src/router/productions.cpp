@@ -87,6 +87,11 @@ std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Messag
       return take<FoundingRequest>(message, [&](const FoundingRequest& request) {
         if (request.file.file.is_within_limits()) founder_->on_request(now, from, request, keeper_.get());
       });
+    case Topic::kWatch:  // Nobody views the catalogue, so this is an order.
+      if (decode<ViewRequest>(message.body).value_or(ViewRequest{}).production != catalogue::kId)
+        return std::nullopt;
+      if (keeper_ && keeper_->member().waits_for_order(now)) node_.versions().on_catalogue_order();
+      return true;
     case Topic::kAdoptionRequest:
       return take<AdoptionRequest>(message,
                                    [&](const AdoptionRequest& /*request*/) { tell_adoptions(now, from); });

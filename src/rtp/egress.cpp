@@ -10,6 +10,7 @@
 #include "rtp/destination.h"
 #include "rtp/sdp.h"
 #include "show/load.h"
+#include "show/provisional.h"
 
 namespace framelock::rtp {
 namespace {
@@ -114,9 +115,7 @@ class Sender final : public ServiceLoop {
       }
       origins.insert(origins.end(), stream->origins().begin(), stream->origins().end());
     }
-    // The files are named by the destinations' numbers, which only a version of the show settles.
-    const bool awaits_version = show().id != ShowId{} && show().version == 0;
-    if (!session.error.empty() || awaits_version) return;
+    if (!session.error.empty() || is_provisional(show())) return;
     const framelock::Output& output = show().outputs.at(id);
     const std::filesystem::path& file = session.streams.front()->setting().sdp;
     const std::string sdp = describe(show(), output, *output.delivery_to(self()), file, origins);

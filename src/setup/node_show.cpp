@@ -166,12 +166,15 @@ NodeShow::Step NodeShow::reread() {
   }
 }
 
+void NodeShow::order_catalogue(std::uint64_t version) {
+  if (version == version_.number && wish_.kind() != Wish::Kind::kOrder) wish_.make(Wish::Kind::kOrder);
+}
+
 std::optional<ShowFile> NodeShow::next_request(std::optional<ShowTime> now) {
   // Routers that start a moment later must still see that all had stopped, or they would ask for another
   // file.
   const auto clear_mark = [&] {
-    const bool is_wanted = wish_.kind() == Wish::Kind::kStartOffAir && file_.is_edited();
-    if (!is_wanted && std::exchange(is_marked_stopped_, false)) home_.set_stopped(false);
+    if (!is_edit_pending() && std::exchange(is_marked_stopped_, false)) home_.set_stopped(false);
   };
   clear_mark();
   std::optional<ShowFile> request = wish_.next_request(version_, *show_, now);
@@ -192,6 +195,11 @@ std::vector<Alarm> NodeShow::alarms(bool is_late) const {
                     self().store.string(), to_string(*other_show_), name, to_string(version_.show)));
   } else if (!wish_.founding_trouble().empty()) {
     status.alarm("no_version", name, "The show cannot be founded: " + wish_.founding_trouble());
+  } else if (version_.number == 0 && is_late && wish_.kind() == Wish::Kind::kFound) {
+    status.alarm("no_version", name,
+                 fmt::format("The show is new, and is founded once {}, {} and {} are all running.",
+                             show_->name_of(show_->catalogue[0]), show_->name_of(show_->catalogue[1]),
+                             show_->name_of(show_->catalogue[2])));
   } else if (version_.number == 0 && is_late) {
     status.alarm("no_version", name,
                  "No router has given it a version of the show. If the show is new, or every router's disk "

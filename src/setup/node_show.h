@@ -53,6 +53,10 @@ class NodeShow {
   Step take(Version version);
   /// Someone has asked for a reload.
   Step reread();
+  /// A supervisor's order has found the catalogue waiting, while the node had that version.
+  void order_catalogue(std::uint64_t version);
+  /// Whether it is applying an edit that was made while the show was stopped.
+  bool is_edit_pending() const { return wish_.kind() == Wish::Kind::kStartOffAir && file_.is_edited(); }
 
   /// A file that the node should now ask the catalogue for, if there is one. `now` is as for `check_reload`.
   std::optional<ShowFile> next_request(std::optional<ShowTime> now);

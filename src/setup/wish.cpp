@@ -14,6 +14,7 @@ namespace {
 
 /// Routers on several machines may each have been given the key, and must then all found the same file.
 constexpr const char* kByFirstStart = "first start";
+constexpr const char* kByOrder = "order to start";
 
 /// Every node in the folder says the same, so that they all ask for one and the same file.
 std::string by_nodes(std::string_view act) { return fmt::format("{} on {}", act, host_name()); }
@@ -35,7 +36,11 @@ std::optional<ShowFile> Wish::next_request(const Version& in_force, const Show& 
                                            std::optional<ShowTime> now) {
   if (kind_ == Kind::kNone || asking_for_ || in_force.number < awaited_version_) return std::nullopt;
   std::optional<ShowFile> request = kind_ == Kind::kFound ? found(in_force, show) : std::nullopt;
-  if (kind_ != Kind::kFound && kind_ != Kind::kNone) request = change(in_force, show, now);
+  if (kind_ == Kind::kOrder) {
+    request = order(in_force, show);
+  } else if (kind_ != Kind::kFound && kind_ != Kind::kNone) {
+    request = change(in_force, show, now);
+  }
   if (request) asking_for_ = kind_;
   asked_at_version_ = in_force.number;
   return request;
@@ -58,6 +63,17 @@ std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) t
 } catch (const std::exception& error) {
   if (std::exchange(founding_trouble_, error.what()) != error.what())
     spdlog::error("the show cannot be founded: {}", error.what());
+  return std::nullopt;
+}
+
+std::optional<ShowFile> Wish::order(const Version& in_force, const Show& show) try {
+  const std::optional<ShowKey> key = read_show_key(show.secrets);
+  if (key) return prepare_order(in_force, *key, kByOrder);
+  kind_ = Kind::kNone;
+  return std::nullopt;
+} catch (const InputError& error) {
+  kind_ = Kind::kNone;
+  spdlog::error("the catalogue cannot be ordered to start: {}", error.what());
   return std::nullopt;
 }
 
@@ -93,7 +109,8 @@ std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show,
 
 void Wish::hear(const ApplyAnswer& answer) {
   const Kind asked_for = std::exchange(asking_for_, std::nullopt).value_or(Kind::kNone);
-  if (asked_for == Kind::kNone) return;
+  if (asked_for == Kind::kOrder) kind_ = Kind::kNone;  // It is tried once for each order.
+  if (asked_for == Kind::kNone || asked_for == Kind::kOrder) return;
   if (asked_for == Kind::kFound && answer.result != ApplyResult::kRefused) {
     is_founding_over_ = answer.result != ApplyResult::kUnknown;
     return;

@@ -16,6 +16,7 @@ class Wish {
     kReload,
     kStart,        ///< After an orderly stop. It is tried until the catalogue answers.
     kStartOffAir,  ///< The same, when every router had stopped.
+    kOrder,        ///< To start the catalogue again, on the file in force.
   };
 
   Wish(const OwnFile& file, NameService names) : file_(file), names_(std::move(names)) {}
@@ -40,6 +41,7 @@ class Wish {
 
  private:
   std::optional<ShowFile> found(const Version& in_force, const Show& show);
+  std::optional<ShowFile> order(const Version& in_force, const Show& show);
   std::optional<ShowFile> change(const Version& in_force, const Show& show, std::optional<ShowTime> now);
 
   const OwnFile& file_;

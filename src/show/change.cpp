@@ -37,6 +37,13 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   return {std::move(next.file), from, to};
 }
 
+ShowFile prepare_order(const Version& in_force, const ShowKey& key, const std::string& by) {
+  ShowFile file = in_force.file;
+  file.approval = {.follows = in_force.number, .by = by, .orders_catalogue = true};
+  sign(file, key.id, key.key);
+  return file;
+}
+
 std::optional<std::string> why_restart(const Show& from, const NodeConfig& node, const Show& to) {
   const auto fabric = [](const Show& show) {
     return std::tie(show.name, show.rate, show.paths, show.mtu, show.protection);

@@ -25,6 +25,9 @@ struct Change {
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
                       const ChangeOptions& options, const NameService& names = ask_system);
 
+/// The file in force, signed as an order for the catalogue to start again.
+ShowFile prepare_order(const Version& in_force, const ShowKey& key, const std::string& by);
+
 /// Why the node must start again to go from one show to the other. Empty if a reload will do.
 std::optional<std::string> why_restart(const Show& from, const NodeConfig& node, const Show& to);
 

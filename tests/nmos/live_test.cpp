@@ -259,6 +259,20 @@ TEST_F(LiveNmosNeighbours, AReceiverIsRefusedTheAddressThatAnotherWasGiven) {
   EXPECT_EQ(move(1, patch_.port()).status, 200);
 }
 
+TEST_F(LiveNmosNeighbours, OneThatHasNoVersionDropsNoConnectionOnTheWordOfItsOwnFile) {
+  const Address to = patch_.port();
+  start(0);
+  ASSERT_TRUE(eventually([&] { return move(0, to).status == 200; }));
+  const std::string text = read_text_file(file_);
+  patch_.folder.write("show.toml", std::string(text).replace(text.find("world"), 5, "final"));
+  start(0);
+  ASSERT_TRUE(eventually([&] { return sends_to(0, to) == false; }));
+  patch_.folder.write("show.toml", text);
+  start(0);
+  ASSERT_TRUE(eventually([&] { return sends_to(0, to).has_value(); }));
+  EXPECT_EQ(sends_to(0, to), true);
+}
+
 TEST_F(LiveNmosNeighbours, TwoThatAreAskedAtOnceDoNotBothAgree) {
   start(0);
   start(1);

@@ -8,6 +8,7 @@
 
 #include "io/descriptor.h"
 #include "setup/home.h"
+#include "setup/token_in.h"
 #include "show/show_key.h"
 #include "show/shows.h"
 #include "support/command.h"
@@ -100,6 +101,22 @@ TEST_F(LiveUp, GivesTheEngineersTokenOnlyToATerminal) {
              scratch / "log");
   EXPECT_TRUE(logs("/#token=" + token)) << log();
   up->stop(60s);
+}
+
+TEST_F(LiveUp, StartsOnAnOrderThroughTheApiAfterTwoOfTheCataloguesDisksAreLost) {
+  ASSERT_TRUE(have_all_started());
+  up->stop(60s);
+  const ShowPtr nodes = load_show(show);
+  for (const Id router : std::span(nodes->catalogue).first(2))
+    std::filesystem::remove_all(nodes->nodes.at(router).store);
+  up.emplace(std::vector<std::string>{program, "up", show}, scratch / "log");
+  ASSERT_TRUE(logs("start_needs_order starts for world")) << log();
+  run_command({"curl", "--noproxy", "*", "--oauth2-bearer",
+               token_in(read_text_file(scratch / "secrets/engineer.token")), "--data",
+               R"({"production": "world"})", fmt::format("http://{}:8080/v1/starts", ip)});
+  EXPECT_TRUE(can_take("world/out2", "v1/cam2")) << log();
+  EXPECT_THAT(run_command({program, "status", "--show", show}).output,
+              testing::AllOf(HasSubstr("v2/cam3"), HasSubstr("Version 1000001 ")));
 }
 
 TEST_F(LiveUp, StaysOnAirWhenNothingReadsItsLogAnyMore) {
@@ -269,7 +286,7 @@ TEST_F(LiveUp, StartsOnTheLastGoodFileAfterAPowerCutIfTheFileLacksABundle) {
   EXPECT_TRUE(can_take("world/out1", "v9/cam1")) << log();
 }
 
-TEST_F(LiveUp, TakesWhileTheRoutersAreStillReadingASlate) {
+TEST_F(LiveUp, WaitsForAnEditAtItsStartButTakesWhileTheRoutersAreStillReadingItsSlate) {
   up->stop(60s);
   scratch.write("show.toml", read_text_file(show) + "fallback = \"slate.png\"\n");
   scratch.write("slate.png", "");
@@ -278,6 +295,10 @@ TEST_F(LiveUp, TakesWhileTheRoutersAreStillReadingASlate) {
   if (fcntl(slate.get(), F_SETSIG, SIGURG) != 0 || fcntl(slate.get(), F_SETLEASE, F_WRLCK) != 0)
     GTEST_SKIP() << "this file system has no leases";
   up.emplace(std::vector<std::string>{program, "up", show}, scratch / "log");
+  const auto is_live = [&] {
+    return run_command({program, "status", "--show", show}).output.find(" live ") != std::string::npos;
+  };
+  EXPECT_FALSE(eventually(is_live, 4s));
   EXPECT_TRUE(can_take("world/out1", "v1/cam2")) << log();
   const auto is_read = [&] {
     return run_command({program, "status", "--json", "--show", show}).output.find("still_unreadable") !=

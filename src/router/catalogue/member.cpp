@@ -62,7 +62,8 @@ MonoTime CatalogueMember::poll(MonoTime now) {
   if (effects.save) saver_.start(catalogue::kId, std::move(*effects.save));
   // Nothing in its state has a date, so clocks that were ahead leave nothing in doubt.
   if (member_.doubt() == schedule::Doubt::kAhead) member_.give_order();
-  if (is_running(now)) ran_at_ = now;
+  const bool has_new_version = std::exchange(version_, node_.show().version) != node_.show().version;
+  if (is_running(now) || has_new_version) ran_at_ = now;
   return std::min(effects.wake, now + 100ms);
 }
 
@@ -88,6 +89,10 @@ bool CatalogueMember::is_settled(MonoTime now) const {
 }
 
 ShowTime CatalogueMember::time_of(FrameNumber tick) { return catalogue::kRate.capture(tick) - kLead; }
+
+bool CatalogueMember::waits_for_order(MonoTime now) const {
+  return member_.needs_order() && now > ran_at_ + kAlarmAfter;
+}
 
 void CatalogueMember::add_status(MonoTime now, Status& status) const {
   status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);

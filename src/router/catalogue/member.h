@@ -27,6 +27,7 @@ class CatalogueMember {
   const catalogue::State& state() const { return member_.state().catalogue; }
   /// Whether the state is up to date, and on two disks.
   bool is_settled(MonoTime now) const;
+  bool waits_for_order(MonoTime now) const;
   /// When that tick was decided.
   static ShowTime time_of(FrameNumber tick);
 
@@ -44,7 +45,8 @@ class CatalogueMember {
   schedule::Hops usual_hops_{};
   schedule::PerMember<schedule::Hop> links_;
   FrameNumber offered_ = schedule::kNoTick;  ///< The last tick in which it put entries.
-  MonoTime ran_at_;
+  MonoTime ran_at_;  ///< Or when a new version came, which a catalogue or an order has just made.
+  std::uint64_t version_ = 0;
 };
 
 }  // namespace framelock
