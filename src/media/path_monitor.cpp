@@ -32,8 +32,10 @@ PathMonitor::Peer* PathMonitor::peer_of(Id node) {
   return config != nullptr ? &sites_[config->site][node] : nullptr;
 }
 
-void PathMonitor::collect() {
-  for (const TrafficCount& count : sent_.take()) {
+void PathMonitor::collect(MonoTime now) {
+  for (const Standstill& standstill : sent_.standstills.take()) standstills_.add(standstill);
+  standstills_.forget_old(node_.timebase().show(now));
+  for (const TrafficCount& count : sent_.counts.take()) {
     if (Peer* peer = peer_of(count.peer)) peer->paths[count.path].sent.add(count.interval, count.packets);
   }
 }
@@ -70,8 +72,21 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
           std::min(traffic.recent_loss, loss_share(sent - std::min(sent, news.next_packets), sent));
     }
   }
-  if (settles) peer->trouble.add(now, passages);
+  note_joint_trouble(now, *peer, *report, settles ? &passages : nullptr);
   return has_filled;
+}
+
+void PathMonitor::note_joint_trouble(MonoTime now, Peer& peer, const ReceiverReport& report,
+                                     const std::vector<JointTrouble::Passage>* passages) const {
+  std::vector<Standstill> at_both_ends = standstills_.all();
+  std::ranges::copy(report.standstills, std::back_inserter(at_both_ends));
+  peer.trouble.take_back(at_both_ends);
+  if (passages == nullptr) return;
+  Duration slowest{};
+  for (const auto& [path, traffic] : peer.paths)
+    slowest = std::max(slowest, traffic.usual_way < kMaxDelay ? traffic.usual_way : 0ns);
+  const ShowTime begin = start_of(*report.interval, node_.timebase().show(now));
+  peer.trouble.add(now, {begin, begin + kIntervalLength + slowest}, *passages, at_both_ends);
 }
 
 std::optional<JointTrouble::Passage> PathMonitor::PathTraffic::settle(MonoTime now, Interval interval,

@@ -15,10 +15,10 @@ struct PathLoad {
 
 class PathMonitor {
  public:
-  PathMonitor(Node& node, Mailbox<TrafficCount>& sent) : node_(node), sent_(sent) {}
+  PathMonitor(Node& node, TrafficNews& sent) : node_(node), sent_(sent) {}
 
   /// Takes in the workers' counts. Call it several times a second.
-  void collect();
+  void collect(MonoTime now);
   /// Whether it tells of a queue that is filling, and was not yet known to be full.
   bool on_report(MonoTime now, const Message& message);
 
@@ -66,9 +66,13 @@ class PathMonitor {
     MonoTime heard;
   };
   Peer* peer_of(Id node);
+  /// `passages` are of the report's interval, if that is newly settled.
+  void note_joint_trouble(MonoTime now, Peer& peer, const ReceiverReport& report,
+                          const std::vector<JointTrouble::Passage>* passages) const;
 
   Node& node_;
-  Mailbox<TrafficCount>& sent_;
+  TrafficNews& sent_;
+  RecentStandstills standstills_;
   std::map<Id, std::map<Id, Peer>> sites_;
 };
 

@@ -21,7 +21,8 @@ constexpr Duration kWordTime = 400ms;
 
 MonoTime ReceiverReporter::poll(MonoTime now, Duration lan_wait) {
   if (now < next_check_) return next_check_;
-  for (const TrafficCount& count : arrivals_.take()) {
+  note_standstills(now);
+  for (const TrafficCount& count : arrivals_.counts.take()) {
     Source& source = sources_.try_emplace(count.peer, Source{.first_arrival = now}).first->second;
     source.last_arrival = now;
     source.jitter_hold -= std::min(source.jitter_hold, count.packets);
@@ -50,7 +51,17 @@ MonoTime ReceiverReporter::poll(MonoTime now, Duration lan_wait) {
       if (forgets) arrivals.meter.age_usual_delay();
     }
   }
-  return next_check_ = sources_.empty() ? node_.slow_beat_after(now) : beat_after(now);
+  next_check_ = sources_.empty() ? node_.slow_beat_after(now) : beat_after(now);
+  own_watch_.expect(now, next_check_);
+  return next_check_;
+}
+
+/// When a whole machine has stood still, this thread may report before any worker has run.
+void ReceiverReporter::note_standstills(MonoTime now) {
+  const ShowTime time = node_.timebase().show(now);
+  if (const auto own = own_watch_.check(now, time)) standstills_.add(*own);
+  for (const Standstill& standstill : arrivals_.standstills.take()) standstills_.add(standstill);
+  standstills_.forget_old(time);
 }
 
 bool ReceiverReporter::is_filling(Id sender) const {
@@ -80,7 +91,7 @@ void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source, Durati
   const ShowTime time = node_.timebase().show(now);
   source.settled_to = std::clamp(source.settled_to, time - std::max(source.slowest - kLongRoute, 0ns), time);
   const Interval interval = intervals_before(interval_of(stamp_us(source.settled_to)), kIntervalsToSettle);
-  ReceiverReport report{.is_port_full = is_port_full, .room = room_};
+  ReceiverReport report{.is_port_full = is_port_full, .room = room_, .standstills = standstills_.all()};
   if (now - source.first_arrival > kSettled) report.interval = interval;
   std::uint32_t packets = 0;
   for (const auto& [path, arrivals] : source.paths) {

@@ -33,6 +33,7 @@ struct ReceiverReport {
   /// Packets from its own hub wait too, so a queue on every path is at its own port.
   bool is_port_full = false;
   Room room = Room::kEnough;
+  std::vector<Standstill> standstills;  ///< Its own.
 };
 
 /// Packets in each of the last few intervals.
@@ -56,7 +57,7 @@ class IntervalCounts {
 
 class ReceiverReporter {
  public:
-  ReceiverReporter(Node& node, Mailbox<TrafficCount>& arrivals) : node_(node), arrivals_(arrivals) {}
+  ReceiverReporter(Node& node, TrafficNews& arrivals) : node_(node), arrivals_(arrivals) {}
 
   /// `lan_wait` is how long packets from its own hub are waiting.
   MonoTime poll(MonoTime now, Duration lan_wait = {});
@@ -87,10 +88,13 @@ class ReceiverReporter {
     /// it.
     std::uint32_t jitter_hold = 0;
   };
+  void note_standstills(MonoTime now);
   void acknowledge(MonoTime now, Id peer, Source& source, Duration lan_wait);
 
   Node& node_;
-  Mailbox<TrafficCount>& arrivals_;
+  TrafficNews& arrivals_;
+  StandstillWatch own_watch_;
+  RecentStandstills standstills_;
   std::map<Id, Source> sources_;
   bool is_port_full_ = false;
   Room room_ = Room::kEnough;

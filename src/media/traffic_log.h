@@ -5,6 +5,7 @@
 #include <map>
 
 #include "media/packet.h"
+#include "media/standstills.h"
 #include "node/channel.h"
 
 namespace framelock {
@@ -16,6 +17,12 @@ using Interval = std::uint16_t;
 inline Interval interval_of(std::uint32_t stamp_us) { return static_cast<Interval>(stamp_us >> 17); }
 inline Interval intervals_before(Interval interval, int count) { return (interval - count) & 0x7fff; }
 inline Interval interval_after(Interval interval) { return intervals_before(interval, -1); }
+inline constexpr Duration kIntervalLength = (1 << 17) * 1us;
+/// When an interval that is not long past began.
+inline ShowTime start_of(Interval interval, ShowTime now) {
+  return now - now.time_since_epoch() % kIntervalLength -
+         intervals_before(interval_of(stamp_us(now)), interval) * kIntervalLength;
+}
 
 struct TrafficCount {
   Id peer{};
@@ -28,9 +35,20 @@ struct TrafficCount {
   bool ends_silence = false;  ///< Nothing that was sent for a good while before one of them has come.
 };
 
+/// What workers tell the control thread of the packets that go one way.
+struct TrafficNews {
+  Mailbox<TrafficCount> counts;
+  Mailbox<Standstill> standstills;
+};
+
 class TrafficLog {
  public:
-  explicit TrafficLog(Mailbox<TrafficCount>& to_control) : to_control_(to_control) {}
+  explicit TrafficLog(TrafficNews& to_control) : to_control_(to_control) {}
+
+  /// Nobody reads a log that has never had a count.
+  void add(const Standstill& standstill) {
+    if (last_flush_ != MonoTime{}) to_control_.standstills.post(standstill);
+  }
 
   void add_sent(Id peer, Path path, std::uint32_t sent_us, std::uint32_t packets) {
     if (path != kLan) count_for(peer, path, sent_us).packets += packets;
@@ -62,7 +80,7 @@ class TrafficLog {
     if (counts_.empty()) return kNever;
     if (now < last_flush_ + kInterval) return last_flush_ + 3 * kInterval;
     last_flush_ = now;
-    for (const TrafficCount& count : counts_) to_control_.post(count);
+    for (const TrafficCount& count : counts_) to_control_.counts.post(count);
     counts_.clear();
     return kNever;
   }
@@ -80,7 +98,7 @@ class TrafficLog {
     return counts_[last_];
   }
 
-  Mailbox<TrafficCount>& to_control_;
+  TrafficNews& to_control_;
   std::vector<TrafficCount> counts_;
   std::size_t last_ = 0;
   MonoTime last_flush_;

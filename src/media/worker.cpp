@@ -41,9 +41,15 @@ void MediaWorker::receive(MonoTime now, const Batch& batch) {
 
 MonoTime MediaWorker::poll(MonoTime now) {
   if (!prepare(now)) return now + kLockCheck;
-  const MonoTime wake = on_poll(now);
+  if (const auto standstill = standstill_watch_.check(now, kit_.timebase.show(now))) {
+    kit_.sent.add(*standstill);
+    kit_.arrived.add(*standstill);
+  }
+  MonoTime wake = on_poll(now);
   kit_.observer->on_idle(now);
-  return std::min({wake, kit_.sent.flush(now), kit_.arrived.flush(now)});
+  wake = std::min({wake, kit_.sent.flush(now), kit_.arrived.flush(now)});
+  standstill_watch_.expect(now, wake);
+  return wake;
 }
 
 double pooled_mbps(const Show& show, double mbps) {

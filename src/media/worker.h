@@ -36,6 +36,7 @@ class MediaWorker : public Actor {
 
   const Latest<Timebase>& shared_timebase_;
   std::shared_ptr<const Timebase> timebase_;
+  StandstillWatch standstill_watch_;
   MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
 };
 

@@ -14,8 +14,8 @@ namespace framelock {
 /// What all of a node's workers share: memory, and the way to tell the control thread of their traffic.
 struct WorkerCommons {
   std::shared_ptr<SymbolPool> pool;
-  Mailbox<TrafficCount> sent;
-  Mailbox<TrafficCount> arrived;
+  TrafficNews sent;
+  TrafficNews arrived;
 };
 
 /// What all the parts of one media thread share.
