@@ -33,6 +33,7 @@ class SocketPort final : public Port {
 
   /// What the kernel grants this port's sockets for receiving.
   int buffer_bytes() const;
+  Duration cpu_time() const { return loop_.cpu_time(); }
   void report(Status& status) const;
 
  private:

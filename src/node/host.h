@@ -24,6 +24,8 @@ class Host {
   virtual ShowTime wall(MonoTime now) = 0;
   /// Fit for keys in a process, and seeded in the simulator.
   virtual std::uint64_t random() = 0;
+  /// The processor time that one of the node's threads has used.
+  virtual Duration cpu_time(int thread) const = 0;
 
   /// For one media thread. It does nothing, unless a drill is watching this node (media/observer.h).
   virtual std::unique_ptr<Observer> make_observer(WorkerKit& kit) = 0;

@@ -9,8 +9,12 @@ namespace {
 
 /// What a poll takes when it leaves more to do.
 constexpr Duration kBusyPoll = 10us;
+/// The least that one takes of a core.
+constexpr Duration kLeastPoll = 1us;
 /// As in a real thread (io/loop.cpp), sending and reading take turns of this length.
 constexpr Duration kTurn = 500us;
+/// After this long, it gives its core to any other thread that is waiting.
+constexpr Duration kLongestRun = 3ms;
 
 MonoTime draw_uptime(std::uint64_t seed) { return MonoTime(1h + from_ms(Chance(~seed).share() * 1e9)); }
 
@@ -93,19 +97,29 @@ void Machine::rebind(Path path, const Address& address) {
 void Machine::Thread::send(const Batch& batch) {
   const Address& from = machine.addresses_.at(batch.path);
   if (from.is_set()) machine.world_.carry(machine, from.plus(index), batch);
+  spend(costs.of_send(batch.bytes.size()));
   pay_for(batch);
+}
+
+void Machine::Thread::spend(Duration time) {
+  cpu_time += time;
+  if (machine.processor) busy_until = std::max(busy_until, machine.now()) + time;
 }
 
 void Machine::Thread::pay_for(const Batch& batch) {
   if (index == kControlThread || machine.packet_cost == 0ns) return;
   busy_until = std::max(busy_until, machine.now());
-  batch.for_each_packet([&](Bytes /*packet*/) { busy_until += machine.packet_cost; });
+  batch.for_each_packet([&](Bytes /*packet*/) {
+    busy_until += machine.packet_cost;
+    cpu_time += machine.packet_cost;
+  });
 }
 
 void Machine::Thread::read(Actor& actor) {
   const auto& [arrived, path, parcel] = waiting.front();
   const Batch batch{path, parcel.from, parcel.bytes, parcel.packet_bytes};
   actor.receive(arrived, batch);
+  spend(costs.of_read(batch.bytes.size()));
   pay_for(batch);
   waiting_bytes -= parcel.bytes.size();
   waiting.pop_front();
@@ -129,6 +143,7 @@ void Machine::Thread::receive(Path path, Datagrams& parcel) {
 
 void Machine::Thread::take_turn(Actor& actor) {
   const MonoTime now = machine.now();
+  if (!std::exchange(has_more, false)) spend(costs.turn);
   // A process that was paused may well look at the time before it reads its sockets.
   if (std::exchange(was_paused, false)) actor.poll(now);
   while (!waiting.empty()) read(actor);
@@ -136,6 +151,7 @@ void Machine::Thread::take_turn(Actor& actor) {
   due = now + 1h;
   const MonoTime wanted = actor.poll(now);
   due = std::min(due, wanted > now ? wanted : now + kBusyPoll);
+  has_more = wanted <= now;
   moderator.note_timer(due);
   machine.world_.set_timer(*this, machine.clock_.when(due));
 }
@@ -156,13 +172,66 @@ void Machine::Thread::take_slow_turn(Actor& actor) {
   machine.world_.set_timer(*this, machine.clock_.when(due));
 }
 
+void Machine::Thread::queue_for_core() {
+  leave_core();
+  stage = Stage::kQueued;
+  machine.processor->take(machine.config_.role == Role::kReceiver && index != kControlThread, [this] {
+    stage = Stage::kReading;
+    stage_began = running_since = machine.now();
+    if (!has_more) spend(costs.turn);
+    machine.world_.set_timer(*this, machine.world_.now());
+  });
+}
+
+void Machine::Thread::leave_core() {
+  if (stage < Stage::kReading) return;
+  stage = Stage::kAsleep;
+  machine.processor->give_back();
+}
+
+/// Does one read or poll. The next comes when the time for this one has passed.
+void Machine::Thread::step_on_core(Actor& actor) {
+  const MonoTime now = machine.now();
+  if (stage == Stage::kAsleep) return queue_for_core();
+  if (stage == Stage::kPolling && due > now) {
+    has_more = false;
+    leave_core();
+    return machine.world_.set_timer(*this, machine.clock_.when(due));
+  }
+  if (stage == Stage::kPolling && (!has_more || now >= stage_began + kTurn)) {
+    if (now - running_since > kLongestRun) return queue_for_core();
+    std::tie(stage, stage_began) = std::pair(Stage::kReading, now);
+  }
+  if (stage == Stage::kReading && (waiting.empty() || now >= stage_began + kTurn)) {
+    std::tie(stage, stage_began) = std::pair(Stage::kPolling, now);
+    is_drained = waiting.empty();
+  }
+  stage == Stage::kReading ? read(actor) : poll_on_core(actor);
+  machine.world_.set_timer(*this, machine.clock_.when(busy_until));
+}
+
+void Machine::Thread::poll_on_core(Actor& actor) {
+  const MonoTime now = machine.now();
+  moderator.end_turn(now, actor.longest_holdoff());
+  due = now + 1h;
+  const MonoTime wanted = actor.poll(now);
+  has_more = wanted <= now;
+  if (busy_until <= now) spend(kLeastPoll);
+  due = std::min(due, wanted);
+  moderator.note_timer(due);
+  if (!waiting.empty()) due = std::min(due, is_drained ? std::max(now, moderator.held_until()) : now);
+}
+
 void Machine::Thread::on_timer() {
   timer = ShowTime::max();
-  if (!machine.node_ || machine.paused_) return;
+  if (!machine.node_ || machine.paused_) return leave_core();
+  if (stage == Stage::kQueued) return;
   due = std::max(due, busy_until);
-  if (machine.now() < due) return machine.world_.set_timer(*this, machine.clock_.when(due));
+  if (const MonoTime next = stage == Stage::kAsleep ? due : busy_until; machine.now() < next)
+    return machine.world_.set_timer(*this, machine.clock_.when(next));
   try {
     Actor& actor = index == kControlThread ? *machine.node_ : machine.node_->worker(index - 1);
+    if (machine.processor) return step_on_core(actor);
     index != kControlThread&& machine.packet_cost > 0ns ? take_slow_turn(actor) : take_turn(actor);
   } catch (const std::exception& error) {
     if (!machine.on_exit) throw;

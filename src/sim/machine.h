@@ -7,6 +7,8 @@
 #include "impairment/chance.h"
 #include "node/node.h"
 #include "sim/host_clock.h"
+#include "sim/processor.h"
+#include "sim/work.h"
 #include "wire/moderation.h"
 
 namespace framelock::sim {
@@ -68,12 +70,15 @@ class Machine final : public Host {
   std::function<void(const std::exception& error)> on_exit;
   std::set<Id> cameras_off;
   std::set<Id> free_cameras;  ///< It makes no test signal for these, since they send RTP.
-  /// What a worker spends on each packet that it sends or reads. While this is zero, it is never behind.
+  /// Set it before the node starts, for work to take its time on those cores. Without one it is only counted.
+  std::shared_ptr<Processor> processor;
+  /// What a fault adds to each packet that a worker sends or reads. This always takes its time.
   Duration packet_cost{};
 
   Port& port(int thread) override { return threads_.at(thread); }
   ShowTime wall(MonoTime now) override { return clock_.wall(now); }
   std::uint64_t random() override { return Chance::bits_at(seed_, drawn_++); }
+  Duration cpu_time(int thread) const override { return threads_.at(thread).cpu_time; }
   std::unique_ptr<Observer> make_observer(WorkerKit& kit) override;
 
  private:
@@ -87,20 +92,36 @@ class Machine final : public Host {
       Datagrams parcel;
     };
 
-    Thread(Machine& owner, int number) : machine(owner), index(number) {}
+    /// Where it is in the loop of a real thread (io/loop.cpp), if the machine has a processor.
+    enum class Stage : std::uint8_t { kAsleep, kQueued, kReading, kPolling };
+
+    Thread(Machine& owner, int number)
+        : machine(owner), index(number), costs(costs_of(owner.config().role, number == kControlThread)) {}
     void send(const Batch& batch) override;
     void wake() override;
     void receive(Path path, Datagrams& parcel);
     void take_turn(Actor& actor);
     void take_slow_turn(Actor& actor);
     void read(Actor& actor);
+    void step_on_core(Actor& actor);
+    void poll_on_core(Actor& actor);
+    void queue_for_core();
+    void leave_core();
+    void spend(Duration time);
     void pay_for(const Batch& batch);
     void on_timer();
 
     Machine& machine;
     int index;
+    WorkCosts costs;
+    Duration cpu_time{};
     MonoTime due = kNever;
-    MonoTime busy_until;  ///< With the packets that it has sent and read.
+    MonoTime busy_until;  ///< With the work that it has done.
+    Stage stage = Stage::kAsleep;
+    MonoTime stage_began;
+    MonoTime running_since;
+    bool has_more = false;   ///< Its last poll left more to do, so the next is of the same turn.
+    bool is_drained = true;  ///< It last stopped reading because nothing was left.
     InterruptModerator moderator;
     bool was_paused = false;
     ShowTime timer = ShowTime::max();  ///< The earliest that the world holds for it.

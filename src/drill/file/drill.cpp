@@ -14,6 +14,12 @@ const SiteSpec& Drill::site_of(const NodeConfig& node) const {
   return *std::ranges::find(sites, name, &SiteSpec::name);
 }
 
+const HostSpec* Drill::host_of(std::string_view node) const {
+  const auto host = std::ranges::find_if(
+      hosts, [&](const HostSpec& each) { return std::ranges::count(each.nodes, node) > 0; });
+  return host != hosts.end() ? &*host : nullptr;
+}
+
 Duration Drill::longest_overstay() const {
   const auto [shortest, longest] = std::ranges::minmax(productions, {}, &ProductionSpec::delay);
   return longest.delay - shortest.delay;
@@ -23,6 +29,21 @@ std::string Drill::place_of(std::string_view node) const {
   const std::string_view owner = node.substr(0, node.find('/'));
   const SiteSpec* venue = find_named(venues, owner);
   return venue != nullptr && !venue->hub.empty() ? venue->hub : std::string(owner);
+}
+
+std::vector<std::string> Drill::nodes_at(const SiteSpec& site) const {
+  std::vector<std::string> nodes = nodes_named(site.name);
+  if (site.gateways == 0) nodes.push_back(site.name + "/desk");
+  std::ranges::copy(receivers_at(site), std::back_inserter(nodes));
+  return nodes;
+}
+
+std::vector<std::string> Drill::all_nodes() const {
+  std::vector<std::string> nodes;
+  for (const auto* sites : {&venues, &hubs}) {
+    for (const SiteSpec& site : *sites) std::ranges::copy(nodes_at(site), std::back_inserter(nodes));
+  }
+  return nodes;
 }
 
 std::vector<std::string> Drill::receivers_at(const SiteSpec& site) const {
@@ -36,6 +57,7 @@ std::vector<std::string> Drill::receivers_at(const SiteSpec& site) const {
 }
 
 std::vector<std::string> Drill::nodes_named(std::string_view wanted) const {
+  if (const HostSpec* host = find_named(hosts, wanted)) return host->nodes;
   if (const SiteSpec* venue = find_named(venues, wanted.substr(0, wanted.find('/')))) {
     std::vector nodes{venue->name};
     if (venue->gateways == 2) nodes = {numbered(venue->name, "g", 1), numbered(venue->name, "g", 2)};

@@ -34,6 +34,13 @@ struct SiteSpec {
   std::vector<std::string> returns;  ///< The outputs that come back to a venue.
 };
 
+/// A computer that several nodes share.
+struct HostSpec {
+  std::string name;
+  std::vector<std::string> nodes;  ///< Full names.
+  int cores = 0;                   ///< Zero for as many as they want.
+};
+
 struct ProductionSpec {
   std::string name;
   std::string hub;
@@ -174,6 +181,7 @@ struct Drill {
   std::vector<SiteSpec> venues;
   std::vector<SiteSpec> hubs;
   std::vector<ProductionSpec> productions;
+  std::vector<HostSpec> hosts;
   NetworkSpec network;
   std::vector<LinkSpec> links;
   OperatorsSpec operators;
@@ -182,14 +190,19 @@ struct Drill {
 
   /// The node must be of this drill's show.
   const SiteSpec& site_of(const NodeConfig& node) const;
+  /// Null if the node has a computer to itself.
+  const HostSpec* host_of(std::string_view node) const;
   /// A hub holds every frame for its longest delay, so the last that one production is judged by may stay
   /// this long after it was due.
   Duration longest_overstay() const;
   /// The name of the site in which a node stands.
   std::string place_of(std::string_view node) const;
+  /// Every node of a site, in the order of the show file's machines.
+  std::vector<std::string> nodes_at(const SiteSpec& site) const;
+  std::vector<std::string> all_nodes() const;
   /// None if nothing is delivered there.
   std::vector<std::string> receivers_at(const SiteSpec& site) const;
-  /// The routers of a hub, a venue's gateways, or the one node of that full name. Empty for any other name.
+  /// A hub's routers, a venue's gateways, a host's nodes, or the node of that full name. Otherwise empty.
   std::vector<std::string> nodes_named(std::string_view wanted) const;
 };
 

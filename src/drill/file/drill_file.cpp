@@ -11,6 +11,7 @@ namespace framelock::drill {
 namespace {
 
 constexpr int kMaxRouters = 200;
+constexpr int kMaxCores = 1024;
 constexpr int kMaxOperators = 5000;
 constexpr double kMaxTroublePerMinute = 600;
 constexpr std::size_t kMaxSites = 500;
@@ -160,6 +161,18 @@ void read_returns(const Setting& table, Drill& drill) {
   }
 }
 
+HostSpec read_host(const Setting& table, const Drill& drill) {
+  HostSpec host{table["name"].name(), read_nodes(table["nodes"], drill),
+                table["cores"].count(1, kMaxCores, 0)};
+  if (find_named(drill.hubs, host.name) != nullptr || !drill.nodes_named(host.name).empty())
+    table["name"].fail(fmt::format("there is already a site or host called \"{}\"", host.name));
+  for (const std::string& node : host.nodes) {
+    if (const HostSpec* other = drill.host_of(node))
+      table["nodes"].fail(fmt::format("{} is already on {}", node, other->name));
+  }
+  return host;
+}
+
 Recurrence read_recurrence(const Setting& per_minute, const Setting& size, const Recurrence& usual) {
   const auto [shortest, longest] = read_range(size, 1ms, kMaxLinkDelay, {usual.shortest, usual.longest});
   return {per_minute.number(0, kMaxTroublePerMinute, usual.per_minute), shortest, longest};
@@ -246,6 +259,19 @@ std::string read_site(const Setting& setting, const Drill& drill) {
   return name;
 }
 
+std::vector<std::string> read_nodes(const Setting& setting, const Drill& drill) {
+  std::vector<std::string> nodes;
+  for (const Setting& item : setting.list()) {
+    const auto named = item.text() == "*" ? drill.all_nodes() : drill.nodes_named(item.text());
+    if (named.empty())
+      item.fail(fmt::format("there is no node, venue or hub with routers called \"{}\"", item.text()));
+    std::ranges::copy_if(named, std::back_inserter(nodes),
+                         [&](const std::string& node) { return std::ranges::count(nodes, node) == 0; });
+  }
+  if (nodes.empty()) setting.fail(R"(must name a node, a venue or a hub, such as "london/r1")");
+  return nodes;
+}
+
 std::vector<int> read_paths(const Setting& table, const Drill& drill) {
   const Setting setting = table["paths"];
   std::vector<int> paths(setting ? 0 : drill.network.paths);
@@ -280,6 +306,7 @@ Drill parse_drill(std::string_view text, const std::filesystem::path& origin, co
   if (drill.productions.empty()) file["production"].fail("is missing: a drill needs a [[production]]");
   read_cascades(file, drill);
   for (const Setting& table : file["venue"].list()) read_returns(table, drill);
+  for (const Setting& table : file["host"].list()) drill.hosts.push_back(read_host(table, drill));
   drill.network = read_network(file["network"]);
   for (const Setting& table : file["link"].list()) drill.links.push_back(read_link(table, drill));
   drill.operators = read_operators(file["operators"], drill.duration);

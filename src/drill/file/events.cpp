@@ -49,7 +49,7 @@ class EventReader {
     if (event.inbound && (!node || event.one_way))
       table["inbound"].fail("needs `node`, and cannot go with `one_way`");
     if (node) {
-      event.nodes = read_nodes(node);
+      event.nodes = read_nodes(node, drill_);
       if (table["paths"]) event.links.paths = read_paths(table, drill_);
     } else {
       event.links = site ? Links{.first = read_site(site, drill_), .paths = read_paths(table, drill_)}
@@ -84,7 +84,7 @@ class EventReader {
   }
 
   void read_other(const Setting& table, Event& event) {
-    if (event.kind < EventKind::kCameraOff) event.nodes = read_nodes(table["node"]);
+    if (event.kind < EventKind::kCameraOff) event.nodes = read_nodes(table["node"], drill_);
     switch (event.kind) {
       case EventKind::kKill:
         event.disk = read_disk(table, Disk::kKept);
@@ -156,7 +156,7 @@ class EventReader {
     const Duration every = table["every_s"].seconds(0s, kMaxDuration, 4s);
     event.lasts = table["for_s"].seconds(0s, kMaxDuration, 0s);
     event.gently = true;
-    for (const std::string& node : read_nodes(table["node"])) {
+    for (const std::string& node : read_nodes(table["node"], drill_)) {
       event.nodes = {node};
       events.push_back(event);
       event.at += every;
@@ -167,19 +167,6 @@ class EventReader {
     return table["disk"].choice<Disk>(
         {{"kept", Disk::kKept}, {"empty", Disk::kEmpty}, {"old", Disk::kOld}, {"corrupt", Disk::kCorrupt}},
         fallback);
-  }
-
-  std::vector<std::string> read_nodes(const Setting& setting) const {
-    std::vector<std::string> nodes;
-    for (const Setting& item : setting.list()) {
-      const auto named = drill_.nodes_named(item.text());
-      if (named.empty())
-        item.fail(fmt::format("there is no node, venue or hub with routers called \"{}\"", item.text()));
-      std::ranges::copy_if(named, std::back_inserter(nodes),
-                           [&](const std::string& node) { return std::ranges::count(nodes, node) == 0; });
-    }
-    if (nodes.empty()) setting.fail(R"(must name a node, a venue or a hub, such as "london/r1")");
-    return nodes;
   }
 
   static bool is_receiver(const std::string& node) { return node.find("/receiver") != std::string::npos; }

@@ -17,6 +17,8 @@ Expect read_expect(const Setting& table);
 
 /// A site's name, or "*".
 std::string read_site(const Setting& setting, const Drill& drill);
+/// As Drill::nodes_named, for each name in a list. "*" is every node.
+std::vector<std::string> read_nodes(const Setting& setting, const Drill& drill);
 /// The `between` and `paths` of a link or an event.
 Links read_between(const Setting& table, const Drill& drill);
 std::vector<int> read_paths(const Setting& table, const Drill& drill);

@@ -6,12 +6,29 @@
 #include "drill/faults/fault_layer.h"
 #include "drill/report/frame_rows.h"
 #include "drill/report/text_file.h"
+#include "io/cores.h"
 #include "io/http_client.h"
 #include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 
 namespace framelock::drill {
+namespace {
+
+/// Each host gets cores that no other host has, from the last down.
+void deal_cores(const Drill& drill, std::map<std::string, Machine>& machines) {
+  std::vector<int> left = usable_cores();
+  for (const HostSpec& host : drill.hosts) {
+    if (host.cores > std::ssize(left))
+      throw InputError(
+          fmt::format("the drill's hosts have more cores than this machine's {}", usable_cores().size()));
+    for (const std::string& node : host.nodes)
+      machines.at(node).keep_to({left.end() - host.cores, left.end()});
+    left.resize(left.size() - host.cores);
+  }
+}
+
+}  // namespace
 
 Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folder)
     : drill_(drill), staging_(staging), folder_(folder), lineup_(staging.opening()) {
@@ -27,6 +44,7 @@ Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folde
     faults.drift_ppb = std::llround(site.clock_drift_ppm * 1000);
     faults.drift_origin_ns = true_time().time_since_epoch().count();
   }
+  deal_cores(drill, machines_);
 }
 
 std::vector<std::string> Cluster::tend() {

@@ -6,6 +6,7 @@
 
 #include "drill/faults/fault_layer.h"
 #include "drill/report/frame_rows.h"
+#include "io/cores.h"
 
 namespace framelock::drill {
 namespace {
@@ -59,7 +60,11 @@ std::optional<std::string> Machine::tend() {
 void Machine::start() {
   if (next_disk_ != Disk::kKept) disk_as(next_disk_).restore(node_.store);
   next_disk_ = Disk::kKept;
+  // A child has the cores of the thread that starts it.
+  const std::vector<int> own_cores = usable_cores();
+  if (!cores_.empty()) keep_to_cores(cores_, pthread_self());
   child_ = std::make_unique<Child>(command_, log_);
+  keep_to_cores(own_cores, pthread_self());
   started_ = true_time();
   ending_ = stale_ = false;
   if (pauses_ > 0) child_->signal(SIGSTOP);

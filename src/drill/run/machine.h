@@ -21,6 +21,8 @@ class Machine {
   Faults& faults() const { return faults_.faults(); }
   bool is_running() const { return child_ && !ending_ && pauses_ == 0; }
 
+  /// Holds from its next start.
+  void keep_to(std::vector<int> cores) { cores_ = std::move(cores); }
   /// Starts the node if it is due, and notices its end. Returns how it ended, if nobody asked it to.
   std::optional<std::string> tend();
 
@@ -53,6 +55,7 @@ class Machine {
   std::vector<std::string> command_;
   std::filesystem::path log_;
   FaultLayer faults_;
+  std::vector<int> cores_;  ///< Empty for all.
 
   std::unique_ptr<Child> child_;
   ShowTime started_;

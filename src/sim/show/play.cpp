@@ -30,6 +30,25 @@ bool is_wide_area_media(const NodeConfig& sender, const Address& from, Path path
   return path != kLan && sender.role != Role::kReceiver && from != sender.paths.at(path).address;
 }
 
+std::map<Role, Duration> cpu_times(World& world) {
+  std::map<Role, Duration> times;
+  for (const Machine& machine : world.machines()) {
+    for (int thread = 0; thread <= machine.config().workers; ++thread)
+      times[machine.config().role] += machine.cpu_time(thread);
+  }
+  return times;
+}
+
+std::map<Role, double> run_and_count_cores(World& world, ShowTime end) {
+  const ShowTime begin = world.now();
+  auto before = cpu_times(world);
+  world.run_until(end);
+  std::map<Role, double> cores;
+  for (const auto& [role, time] : cpu_times(world))
+    cores[role] = to_seconds(time - before[role]) / to_seconds(std::max(end - begin, 1ns));
+  return cores;
+}
+
 Duration dark_after(const drill::Terms& terms, const drill::Record& record) {
   ShowTime undone = terms.judged.begin;
   for (const drill::Incident& incident : terms.incidents) undone = std::max(undone, incident.span.end);
@@ -77,7 +96,10 @@ void judge_part(const Show& show, drill::Terms terms, drill::Span part, drill::R
 }  // namespace
 
 std::string Outcome::to_string() const {
-  return drill::describe(*this, {}) +
+  std::string work = "Cores that the work would take:";
+  for (const auto& [role, used] : cores) work += fmt::format(" {} {:.2f},", role_name(role), used);
+  work.back() = '.';
+  return drill::describe(*this, {}) + (cores.empty() ? "" : work + '\n') +
          fmt::format(
              "Venues sent {:.3f} times the bytes that were needed, control packets apart.\n"
              "Hubs sent each other {:.3f} GB of media.\n",
@@ -120,6 +142,7 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
       }
       return true;
     };
+    outcome.cores = run_and_count_cores(world, part.end);
     world.run_until(part.end + kRunOut + drill.longest_overstay());
     world.run_until([&] { return operators->all_answered(); }, kAnswerTimeout);
     if (part.end == whole.end) operators->audit();

@@ -17,6 +17,7 @@ struct Outcome : drill::Outcome {
   std::uint64_t media_bytes = 0;  ///< From venues to hubs in that part, headers included.
   std::uint64_t hub_bytes = 0;    ///< The same, from hubs to other hubs.
   std::uint64_t needed_bytes = 0;
+  std::map<Role, double> cores;  ///< That the work of all a role's nodes would take in that part.
   Duration to_air{};             ///< From the first node's start until every output had a picture.
   Duration longest_rejoin{};     ///< From a router's restart until it voted again.
   Duration dark_after_events{};  ///< From the undoing of the last event until the last repeat.

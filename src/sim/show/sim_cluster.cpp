@@ -71,6 +71,8 @@ SimCluster::SimNode& SimCluster::add_node(const Show& show, Id node) {
   const drill::SiteSpec& site = drill_.site_of(machine.config());
   machine.step_clock(site.clock_offset);
   machine.set_drift(site.clock_drift_ppm);
+  if (const drill::HostSpec* host = drill_.host_of(machine.config().name); host != nullptr && host->cores > 0)
+    machine.processor = processors_.try_emplace(host, std::make_shared<Processor>(host->cores)).first->second;
   SimNode& sim_node = sim_nodes_.emplace_back(SimNode{machine, Disk(world_, machine.random())});
   machine.show_key = engineer_.first_version().file.show_key;
   machine.records = &sim_node.disk;

@@ -87,6 +87,7 @@ class SimCluster {
   ShowTime applying_until_;
   Chance chance_;
   drill::CountingOutlet outlet_;
+  std::map<const drill::HostSpec*, std::shared_ptr<Processor>> processors_;
   std::deque<SimNode> sim_nodes_;
   std::deque<FreeCamera> free_cameras_;
   std::map<Id, SimNode*> by_node_;
