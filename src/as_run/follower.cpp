@@ -8,9 +8,10 @@ LogFollower::News LogFollower::follow(const ScheduleState& state, FrameNumber co
   const ShowTime until = state.rate.capture(confirmed + 1);
   News news{.has_skipped = head_.id != volume.id};
   if (!news.has_skipped && until <= head_.until) return news;
+  if (!news.has_skipped && head_.until >= volume.until) return {count_rows(state, head_, confirmed + 1)};
   const RowNumber seen = news.has_skipped ? 0 : head_.rows;
   head_ = volume;
-  head_.until = until;
+  head_.until = std::min(until, volume.until);
 
   const auto is_seen = [&](const NumberedRow& row) { return row.volume != volume.id || row.number <= seen; };
   const auto unseen = std::ranges::partition_point(log.recent, is_seen);
@@ -24,12 +25,7 @@ LogFollower::News LogFollower::follow(const ScheduleState& state, FrameNumber co
     }
     news.rows.push_back(row);
   }
-  head_.rows = std::max(head_.rows, seen);
-  for (NumberedRow& row : rows_before(state, confirmed + 1, seen)) {
-    head_.rows = row.number;
-    head_.last_row = row.time();
-    news.rows.push_back(std::move(row));
-  }
+  std::ranges::move(count_rows(state, head_, confirmed + 1), std::back_inserter(news.rows));
   return news;
 }
 

@@ -32,10 +32,13 @@ void sweep(const Map& map, typename Map::key_type& next, const Read& read) {
   next = at != map.end() ? at->first : typename Map::key_type{};
 }
 
+std::size_t size_of(const auto& container) { return container.size(); }
+std::size_t size_of(const LogNumbers& log) { return log.recent.size(); }
+
 /// Folds every member of `whole`, but only the sizes of those that are `read_apart`.
 template <class Whole, class... Members>
 void fold_members(std::uint64_t& hash, const Whole& whole, const Members&... read_apart) {
-  fold(hash, std::array{read_apart.size()...});
+  fold(hash, std::array{size_of(read_apart)...});
   boost::pfr::for_each_field(whole, [&](const auto& member) {
     if (((static_cast<const void*>(&member) != &read_apart) && ...)) fold(hash, member);
   });
@@ -45,7 +48,8 @@ void fold_members(std::uint64_t& hash, const Whole& whole, const Members&... rea
 
 std::uint32_t checksum_of(const ScheduleState& state) {
   std::uint64_t hash = 0;
-  fold_members(hash, state, state.outputs, state.answers, state.turns);
+  fold_members(hash, state, state.outputs, state.answers, state.turns, state.log);
+  fold_members(hash, state.log, state.log.recent);
   for (const auto& [id, output] : state.outputs) {
     fold(hash, id);
     fold_members(hash, output, output.cuts, output.last_commands);
@@ -71,6 +75,9 @@ void sweep_past(ScheduleState& state, FrameNumber tick) {
     return fold_range(past.hash, output.cuts.begin(), cut_in_force(output.cuts, tick)) +
            fold_range(past.hash, output.last_commands.begin(), output.last_commands.end());
   });
+  const std::vector<NumberedRow>& rows = state.log.recent;
+  for (std::size_t left = std::min(rows.size(), kSweptInATick); left > 0; --left)
+    fold(past.hash, rows[past.next_row++ % rows.size()]);
 }
 
 void fold_answer(ScheduleState& state, const CommandKey& key, const Remembered& answer) {

@@ -1,9 +1,10 @@
 // The checksum by which routers find that their states differ, at a cost that does not grow with the past.
 //
 // All that can still air is read each time, and so is any member that is added to the state. The past is most
-// of a busy state: answers, turns, last commands and cuts that have ended. The machine folds each answer and
-// cut into a running hash as it joins the past, and reads a part of the past again in each tick, so that bad
-// memory is found there too. That hash is in the state, so a difference never drops out of it.
+// of a busy state: answers, turns, last commands, counted rows and cuts that have ended. The machine folds
+// each answer and cut into a running hash as it joins the past, and reads a part of the past again in each
+// tick, so that bad memory is found there too. That hash is in the state, so a difference never drops out of
+// it.
 #pragma once
 
 #include "schedule/machine.h"

@@ -11,6 +11,7 @@ namespace {
 /// Longer than a router can be behind and still offer a batch, so whichever offers one has seen the rows that
 /// it pushes out.
 constexpr Duration kRowsStay = 3s;
+static_assert(kRowsStay <= kHistory, "a cut is counted before it is forgotten");
 /// Routers remember the older ones.
 constexpr std::size_t kMaxVolumes = 16;
 /// Room, among the places of rows that are dated ahead, for those that were numbered but never saved.
@@ -25,11 +26,10 @@ struct Due {
   auto operator<=>(const Due&) const = default;
 };
 
-std::vector<Due> due_before(const ScheduleState& state, FrameNumber tick) {
+std::vector<Due> due_between(const ScheduleState& state, ShowTime since, FrameNumber tick) {
   std::vector<Due> due;
-  if (state.log.volumes.empty()) return due;
   // Frame 0 has an output's initial sources, which nobody cut to.
-  const FrameNumber from = std::max<FrameNumber>(state.rate.frame_from(state.log.volumes.back().until), 1);
+  const FrameNumber from = std::max<FrameNumber>(state.rate.frame_from(since), 1);
   for (const auto& [id, output] : state.outputs) {
     for (auto cut = output.cuts.lower_bound(from); cut != output.cuts.end() && cut->first < tick; ++cut)
       due.push_back({cut->first, false, id});
@@ -87,36 +87,38 @@ ShowTime NumberedRow::time() const {
   return rate.capture(frame) + (cause == RowCause::kRestart ? 1ns : cause == RowCause::kShowFile ? 2ns : 0ns);
 }
 
-std::vector<NumberedRow> rows_before(const ScheduleState& state, FrameNumber tick, RowNumber after) {
+std::vector<NumberedRow> count_rows(const ScheduleState& state, VolumeHead& head, FrameNumber tick) {
   std::vector<NumberedRow> rows;
-  RowNumber number = state.log.volumes.empty() ? 0 : state.log.volumes.back().rows;
-  for (const Due& due : due_before(state, tick)) {
-    if (++number > after) rows.push_back(row_of(state, due, number));
-  }
+  for (const Due& due : due_between(state, head.until, tick))
+    head.last_row = rows.emplace_back(row_of(state, due, ++head.rows)).time();
+  head.until = std::max(head.until, state.rate.capture(std::min(tick, state.rate.frame_at(kEndOfTime))));
   return rows;
 }
 
 void number_rows(ScheduleState& state, FrameNumber tick) {
   LogNumbers& log = state.log;
   if (log.volumes.empty()) return;
-  VolumeHead& volume = log.volumes.back();
-  for (NumberedRow& row : rows_before(state, tick, 0)) {
+  for (NumberedRow& row : count_rows(state, log.volumes.back(), tick)) {
     LoggedOutput& logged = log.outputs[row.output];
     logged.has_row = true;
     if (row.cause == RowCause::kRestart || row.cause == RowCause::kShowFile) logged.notice.reset();
-    volume.rows = row.number;
-    volume.last_row = row.time();
-    row.kept_since = tick;
     log.recent.push_back(std::move(row));
   }
-  volume.until = std::max(volume.until, state.rate.capture(std::min(tick, state.rate.frame_at(kEndOfTime))));
+}
+
+void forget_seen_rows(ScheduleState& state, FrameNumber tick) {
+  const FrameNumber seen_until = std::max<FrameNumber>(tick - state.rate.frames_in(kRowsStay), 0);
+  number_rows(state, seen_until);
+  // A generation's routers see the rows that it inherits only once it has started.
+  std::erase_if(state.log.recent, [&](const NumberedRow& row) {
+    const VolumeHead& volume = state.log.volumes.back();
+    const ShowTime shown = row.volume == volume.id ? std::max(row.time(), volume.started) : volume.started;
+    return shown < state.rate.capture(seen_until);
+  });
 }
 
 void note_outputs(ScheduleState& state, FrameNumber tick, bool follows_another_log) {
   LogNumbers& log = state.log;
-  const FrameNumber seen_by_all = tick - state.rate.frames_in(kRowsStay);
-  log.recent.erase(log.recent.begin(),
-                   std::ranges::lower_bound(log.recent, seen_by_all, {}, &NumberedRow::kept_since));
   log.follows_another_log |= follows_another_log;
   for (const auto& [id, output] : state.outputs) {
     LoggedOutput& logged = log.outputs[id];
@@ -180,7 +182,6 @@ void start_volume(ScheduleState& state, FrameNumber first_tick) {
     log.volumes.back().wind_back.reset();
   }
   log.volumes.back().until = log.volumes.back().started = start;
-  for (NumberedRow& row : log.recent) row.kept_since = first_tick;
   for (const auto& [id, output] : state.outputs) {
     LoggedOutput& logged = log.outputs[id];
     logged.first_frame = output.first_frame;
@@ -205,7 +206,7 @@ bool is_well_formed(const LogNumbers& log) {
            row.sound_levels <= row.sources.size();
   };
   return std::ranges::all_of(log.volumes, [](const VolumeHead& head) { return is_well_formed(head); }) &&
-         std::ranges::all_of(log.recent, is_sound) &&
+         (log.recent.empty() || !log.volumes.empty()) && std::ranges::all_of(log.recent, is_sound) &&
          std::ranges::all_of(log.outputs, [](const auto& output) {
            return is_frame(output.second.notice.value_or(DueNotice()).frame);
          });

@@ -1,4 +1,7 @@
 // The schedule numbers the rows of the as-run log, so a log is whole if no number is missing from it.
+//
+// A cut that has aired never changes, so it is its own row, and its number follows from counting. The state
+// counts rows only when their cuts are about to be forgotten, or reshaped by a version or a new generation.
 #pragma once
 
 #include <span>
@@ -66,7 +69,6 @@ struct NumberedRow {
   CommandId id;             ///< A restart has only a sequence, which is the first frame that was not saved.
   bool is_off_air = false;  ///< A booking that fell due between two generations.
   std::uint64_t file = 0;   ///< The digest of the show file by which its frame is made. Zero if not known.
-  FrameNumber kept_since = 0;  ///< The tick that numbered it, or that began a generation since.
 
   /// A notice is a moment after its frame's capture, so that it follows a cut on that frame.
   ShowTime time() const;
@@ -90,14 +92,17 @@ struct LoggedOutput {
 /// Part of ScheduleState.
 struct LogNumbers {
   std::vector<VolumeHead> volumes;  ///< The last few, oldest first. New rows go in the last.
-  std::vector<NumberedRow> recent;  ///< In order. They stay until every router in step has seen them.
+  /// Counted rows, in order, that a router in step may have yet to see. Mostly there are none.
+  std::vector<NumberedRow> recent;
   std::map<Id, LoggedOutput> outputs;
   bool follows_another_log = false;
 };
 
-/// Numbers the rows of all frames before `tick`. Call it before that tick changes anything.
+/// Counts the rows of all frames before `tick`. Call it before anything changes what they are made from.
 void number_rows(ScheduleState& state, FrameNumber tick);
-/// Call it after each slot that may have changed the outputs.
+/// Counts and drops the rows that every router in step has seen by that tick, so that their cuts may go.
+void forget_seen_rows(ScheduleState& state, FrameNumber tick);
+/// Call it after a slot that has changed the outputs, or has told of another log.
 void note_outputs(ScheduleState& state, FrameNumber tick, bool follows_another_log);
 /// The state has just adopted that.
 void note_adoption(ScheduleState& state, const Adopt& adopt);
@@ -108,9 +113,9 @@ void begin_volume(ScheduleState& state, VolumeId id, FrameNumber saved, ShowTime
 /// The generation's first tick is known. Each output gets a notice there.
 void start_volume(ScheduleState& state, FrameNumber first_tick);
 
-/// The rows of the last volume that `number_rows(state, tick)` would add, but for those up to `after`. An
-/// empty tick changes no state, so this is how a router learns of the cuts that air on one.
-std::vector<NumberedRow> rows_before(const ScheduleState& state, FrameNumber tick, RowNumber after);
+/// The rows from where `head` ends up to `tick`, which it then counts too. It is of the last volume, and must
+/// be no further back than the state's own.
+std::vector<NumberedRow> count_rows(const ScheduleState& state, VolumeHead& head, FrameNumber tick);
 
 bool is_well_formed(const VolumeHead& head);
 bool is_well_formed(const LogNumbers& log);

@@ -30,6 +30,7 @@ void forget_oldest_answers(ScheduleState& state) {
 }
 
 void tidy(ScheduleState& state, FrameNumber tick) {
+  forget_seen_rows(state, tick);
   forget_before(state, tick - state.rate.frames_in(kAnswerLife));
   // A cold start moves `remembers` past answers that are still kept, and whose takes still set the order.
   FrameNumber oldest_press = std::min(tick, state.remembers);
@@ -151,15 +152,17 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
                                const CommandBatch& batch) {
   if (batch.empty()) return {};
   if (tick != state.changed) sweep_past(state, tick);
-  number_rows(state, tick);
   const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
   if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
   state.changed = tick;
   change_seats(state.seats, tick, schedule::reach_of(state.rate, state.lead), batch.seats);
-  if (batch.adopt) apply(state, tick, *batch.adopt);
+  if (batch.adopt || batch.follows_another_log) {
+    number_rows(state, tick);
+    if (batch.adopt) apply(state, tick, *batch.adopt);
+    note_outputs(state, tick, batch.follows_another_log);
+  }
   if (batch.review) apply(state, tick, *batch.review);
   for (const catalogue::Entry& entry : batch.catalogue) catalogue::apply(state.catalogue, tick, entry);
-  note_outputs(state, tick, batch.follows_another_log);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;
   answers.reserve(batch.commands.size());

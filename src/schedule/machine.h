@@ -109,6 +109,7 @@ struct PastHash {
   CommandKey next_answer;
   std::uint64_t next_turn = 0;
   Id next_output{};
+  std::uint64_t next_row = 0;
 };
 
 /// A production's whole schedule. The default value is that of a production that has never run.

@@ -80,6 +80,15 @@ TEST(Checksum, FindsDamageToTheFullestPastWithinASecond) {
   for (const Damage& damage : kOfThePast) EXPECT_LE(ticks_to_find(busy, damage), 50);
 }
 
+TEST(Checksum, ReadsCountedRowsAPartAtATime) {
+  Machine busy = after_ticks(700, 3);
+  number_rows(busy.state, busy.tick);
+  ASSERT_GT(busy.state.log.recent.size(), 3 * kSweptInATick);
+  const int ticks = ticks_to_find(busy, [](ScheduleState& state) { state.log.recent.back().file ^= 1; });
+  EXPECT_GT(ticks, 1);
+  EXPECT_LE(ticks, 10);
+}
+
 TEST(Checksum, FindsAWrongAnswerOrCutThatIsPastBeforeItIsLookedAt) {
   const auto checksum_after = [](int camera_cut_to, bool has_signal) {
     Machine machine = after_ticks(700, 8);

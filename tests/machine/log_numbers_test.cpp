@@ -109,6 +109,21 @@ TEST_F(LogNumbersTest, ANoticeNamesACutThatALaterSlotPutsOnItsFrame) {
   EXPECT_EQ(rows[0].file, 8);
 }
 
+TEST_F(LogNumbersTest, ABurstKeepsNoCutTwiceAndEveryFollowerCountsAlike) {
+  LogFollower steady;
+  std::vector<NumberedRow> rows;
+  for (FrameNumber tick = kFirst + 1; tick <= kFirst + 1000; ++tick) {
+    if (tick == kFirst + 500) apply_slot(state, tick, 0, {.adopt = adopt_of({{kOne, {kCamera}}}, tick, 2)});
+    book(tick, tick + 5, {{tick < kFirst + 490 ? kTwo : kOne, {kCamera}}});
+    std::ranges::move(steady.follow(state, tick).rows, std::back_inserter(rows));
+    ASSERT_TRUE(state.log.recent.empty() || (tick >= kFirst + 500 && tick < kFirst + 700)) << tick - kFirst;
+    const std::vector<NumberedRow> at_a_join = LogFollower().follow(state, tick).rows;
+    ASSERT_GE(at_a_join.size(), std::min<std::size_t>(rows.size(), 150));
+    for (const NumberedRow& row : at_a_join) ASSERT_EQ(encode(row), encode(rows.at(row.number - 1)));
+  }
+  EXPECT_EQ(rows.size(), 995);
+}
+
 TEST_F(LogNumbersTest, TheStateStaysSmallThroughManyGenerations) {
   std::size_t bytes = 0;
   for (FrameNumber first = kFirst + 1000; first <= kFirst + 100'000; first += 1000) {
