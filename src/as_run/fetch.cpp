@@ -183,9 +183,8 @@ void AsRunFetches::fetch(MonoTime now, const AsRunRequest& request, Done done) {
 
 bool AsRunFetches::on_message(MonoTime now, const Message& message) {
   auto body = decode<AsRunMessage>(message.body);
-  if (!body || !is_well_formed(*body) || std::holds_alternative<AsRunQuestion>(body->what)) return false;
-  auto* answer = std::get_if<AsRunAnswer>(&body->what);
-  if (answer == nullptr) return true;
+  auto* answer = body && is_well_formed(*body) ? std::get_if<AsRunAnswer>(&body->what) : nullptr;
+  if (answer == nullptr) return false;
   if (answer->index) witness_.note(now, answer->index->volumes);
   for (UnderWay& each : fetches_) each.fetch.on_answer(now, message.from, body->number, *answer);
   return true;

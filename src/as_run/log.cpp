@@ -14,7 +14,6 @@ AsRunLog::AsRunLog(Node& node, Records& records, AsRunDisk& disk)
       wording_(node.self().id),
       waiting_(node, records, disk),
       volumes_(records),
-      strange_disk_(records, volumes_),
       first_edition_(node.host().random()) {
   volumes_.learn(waiting_.rows().holdings());
 }
@@ -30,7 +29,6 @@ void AsRunLog::on_show() {
   }
   followed_ = std::move(held);
   std::erase_if(unstarted_, [&](const std::string& name) { return followed(name) == nullptr; });
-  strange_disk_.on_show(*show_, node_.self().id);
   peers_.ask_again();
 }
 
@@ -52,7 +50,6 @@ void AsRunLog::follow(const Production& production, const ScheduleState& state, 
 }
 
 void AsRunLog::join(const Production& production, const LogNumbers& log) {
-  strange_disk_.on_joined(production, log.volumes.back());
   unstarted_.erase(production.name);
   for (const VolumeHead& head : std::span(log.volumes).first(log.volumes.size() - 1)) {
     const Volume* known = lookup(volumes_.all(), head.id);
@@ -84,12 +81,9 @@ bool AsRunLog::on_message(MonoTime now, const Message& message) {
   if (!body || !is_well_formed(*body)) return false;
   if (const auto* question = std::get_if<AsRunQuestion>(&body->what)) {
     answer(now, message.from, body->number, *question);
-  } else if (const auto* held_back = std::get_if<StrangeVolumes>(&body->what)) {
-    if (!peers_.take_answer(now, message.from, body->number, std::nullopt)) return true;
-    for (const VolumeId volume : held_back->volumes) strange_disk_.on_known_elsewhere(volume);
   } else if (auto& found = std::get<AsRunAnswer>(body->what); !found.index) {
     copier_.on_answer(message.from, body->number, std::move(found.page.entries));
-  } else if (peers_.take_answer(now, message.from, body->number, std::move(found.index))) {
+  } else if (peers_.take_answer(now, message.from, body->number, *std::move(found.index))) {
     learn_from(peers_.indexes().at(message.from));
   }
   return true;
@@ -121,7 +115,6 @@ bool AsRunLog::has_whole_log(Id production) const {
 }
 
 void AsRunLog::add_status(Status& status) const {
-  strange_disk_.add_status(node_.self().name, status);
   const Holdings own = holdings();
   const std::vector<Wanted> lacking = wanted(own);
   const auto has_unknown_past = [&](const auto& each) {

@@ -2,7 +2,7 @@
 
 #include "as_run/copier.h"
 #include "as_run/follower.h"
-#include "as_run/strange_disk.h"
+#include "as_run/volume_list.h"
 #include "as_run/waiting_rows.h"
 #include "as_run/wording.h"
 
@@ -66,7 +66,6 @@ class AsRunLog {
   Wording wording_;
   WaitingRows waiting_;
   VolumeList volumes_;
-  StrangeDisk strange_disk_;
   LogPeers peers_{node_};
   Copier copier_{node_, disk_, peers_};
   std::map<Id, Followed> followed_;  ///< By production.

@@ -4,11 +4,8 @@
 namespace framelock {
 
 void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQuestion& question) {
-  if (const auto& strange = strange_disk_.strange_volumes(); !strange.empty())
-    return node_.send(now, asker, Topic::kAsRun, AsRunMessage{number, StrangeVolumes{strange}},
-                      Haste::kRoutine);
   look_at_disk();
-  if (!on_disk_ || strange_disk_.must_wait(show_->nodes.at(asker))) return;
+  if (!on_disk_) return;
 
   AsRunAnswer begun{.edition = edition(), .time = time_};
   const auto* query = std::get_if<AsRunQuery>(&question.what);

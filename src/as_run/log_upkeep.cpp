@@ -20,10 +20,7 @@ void AsRunLog::look_at_disk() {
 }
 
 void AsRunLog::learn_from(const LogIndex& index) {
-  for (const auto& [id, volume] : index.volumes) {
-    volumes_.learn(volume);
-    strange_disk_.on_known_elsewhere(id);
-  }
+  for (const auto& [id, volume] : index.volumes) volumes_.learn(volume);
   end_left_volumes();
   may_lack_rows_ = true;
   next_review_ = MonoTime::min();
@@ -42,8 +39,7 @@ void AsRunLog::review() {
     const Production* production = lookup_named(show_->productions, volume.production);
     Followed* own = production != nullptr ? lookup(followed_, production->id) : nullptr;
     if (own == nullptr || !own->is_joined) continue;
-    own->follows_another_log |= volume.head.root != own->follower.head().root && volume.head.rows > 0 &&
-                                strange_disk_.strange_volumes().empty();
+    own->follows_another_log |= volume.head.root != own->follower.head().root && volume.head.rows > 0;
     if (id != volume.head.root || volume.is_past_known || could_hide_a_log(*show_, *production, heard))
       continue;
     Volume settled = volume;

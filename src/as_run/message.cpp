@@ -4,7 +4,6 @@ namespace framelock {
 namespace {
 
 bool is_sound(const IndexQuery& /*query*/) { return true; }
-bool is_sound(const StrangeVolumes& /*notice*/) { return true; }
 bool is_sound(const RowRange& range) { return range.first <= range.last && range.last <= kForever; }
 
 bool is_sound(const AsRunQuery& query) {

@@ -20,14 +20,9 @@ struct AsRunAnswer {
   std::optional<LogIndex> index;  ///< Made before the page was read.
 };
 
-/// In place of an answer, from a router that holds its log back because it alone seems to know these volumes.
-struct StrangeVolumes {
-  std::set<VolumeId> volumes;
-};
-
 struct AsRunMessage {
   std::uint64_t number = 0;  ///< An answer has its question's.
-  std::variant<AsRunQuestion, AsRunAnswer, StrangeVolumes> what;
+  std::variant<AsRunQuestion, AsRunAnswer> what;
 };
 
 /// Whether its times, rates and lists are within their limits.

@@ -26,12 +26,12 @@ void LogPeers::ask_again(Id router) {
   due_ = MonoTime::min();
 }
 
-bool LogPeers::take_answer(MonoTime now, Id router, std::uint64_t number, std::optional<LogIndex> index) {
+bool LogPeers::take_answer(MonoTime now, Id router, std::uint64_t number, LogIndex index) {
   Peer* peer = lookup(peers_, router);
   if (peer == nullptr || peer->asking == 0 || peer->asking != number) return false;
   end_visit(now, router, *peer);
-  peer->was_heard |= index.has_value();
-  if (index) indexes_[router] = *std::move(index);
+  peer->was_heard = true;
+  indexes_[router] = std::move(index);
   return true;
 }
 

@@ -16,7 +16,7 @@ class LogPeers {
   /// Until it has answered again, it counts as silent.
   void ask_again(Id router);
   /// Whether that is the number of the question that the router was asked. If so, its visit is over.
-  bool take_answer(MonoTime now, Id router, std::uint64_t number, std::optional<LogIndex> index);
+  bool take_answer(MonoTime now, Id router, std::uint64_t number, LogIndex index);
   MonoTime poll(MonoTime now);
 
   /// Of those that answered when last asked.

@@ -14,7 +14,7 @@ constexpr std::string_view kPrefix = "as-run/volumes/";
 
 struct Record {
   Volumes volumes;
-  std::map<VolumeId, std::uint64_t> taken_part;
+  std::set<VolumeId> taken_part;
 };
 
 Volume volume_of(VolumeId id, const HeldRows& held) {
@@ -33,7 +33,6 @@ VolumeList::VolumeList(Records& records) : records_(records) {
     volumes_.merge(record.volumes);
     taken_part_.merge(record.taken_part);
   }
-  for (const auto& [volume, order] : taken_part_) parts_taken_ = std::max(parts_taken_, order);
 }
 
 void VolumeList::learn(const Volume& volume) {
@@ -57,21 +56,9 @@ void VolumeList::learn(const Holdings& holdings) {
 
 void VolumeList::take_part(const Volume& volume) {
   learn(volume);
-  if (!taken_part_.try_emplace(volume.head.id, parts_taken_ + 1).second) return;
-  ++parts_taken_;
+  if (!taken_part_.insert(volume.head.id).second) return;
   unsaved_.insert(volume.production);
   patience_ = 0ns;
-}
-
-const Volume* VolumeList::last_taken_part(const std::string& production) const {
-  const Volume* last = nullptr;
-  for (const auto& [id, order] : taken_part_) {
-    const Volume* volume = lookup(volumes_, id);
-    if (volume != nullptr && volume->production == production &&
-        (last == nullptr || order > taken_part_.at(last->head.id)))
-      last = volume;
-  }
-  return last;
 }
 
 void VolumeList::expire(const Holdings& gone) {
@@ -131,7 +118,7 @@ void VolumeList::save() {
     for (const auto& [id, volume] : volumes_) {
       if (volume.production != production) continue;
       record.volumes[id] = volume;
-      if (const std::uint64_t* order = lookup(taken_part_, id)) record.taken_part[id] = *order;
+      if (took_part(id)) record.taken_part.insert(id);
     }
     records_.put(std::string(kPrefix) + production,
                  record.volumes.empty() ? std::nullopt : std::optional(encode(record)), {});

@@ -17,8 +17,6 @@ class VolumeList {
   /// This router numbers rows in it.
   void take_part(const Volume& volume);
   bool took_part(VolumeId volume) const { return taken_part_.contains(volume); }
-  /// The last that it took part in, or null.
-  const Volume* last_taken_part(const std::string& production) const;
   /// These rows have been deleted for their age.
   void expire(const Holdings& gone);
   /// Drops the volumes whose rows are all too old, and that `holdings` have none of.
@@ -34,8 +32,7 @@ class VolumeList {
  private:
   Records& records_;
   Volumes volumes_;
-  std::map<VolumeId, std::uint64_t> taken_part_;  ///< With the order in which it did.
-  std::uint64_t parts_taken_ = 0;
+  std::set<VolumeId> taken_part_;
   std::set<std::string> unsaved_;  ///< By production.
   /// The longest that they may wait since the last save.
   Duration patience_ = Duration::max();

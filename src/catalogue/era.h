@@ -16,7 +16,6 @@ struct Era {
   std::uint64_t number = 0;
   std::array<Id, 3> routers{};
   std::array<Ticket, 3> tickets{};  ///< As each router drew it. One that is absent has none.
-  bool is_fresh = false;            ///< It begins on no state, whatever the routers hold.
 
   bool operator==(const Era&) const = default;
 };

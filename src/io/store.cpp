@@ -44,11 +44,6 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
   }
-  // The router may have died after it set the file aside, and before its first save.
-  if (!file_ || (file_->is_new() && std::filesystem::exists(corrupt_path_))) {
-    for (const auto& [id, production] : show.productions) contents_[id].custody = schedule::Custody::kLost;
-    rewrite_ = true;
-  }
   records_ = saved_records_;
   look_for_marker();
   as_run_.emplace(as_run_folder, platform_);

@@ -15,7 +15,6 @@ std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(producti
 
 struct Head {
   schedule::Papers papers{};
-  schedule::Custody custody{};
   bool is_copy = false;
 };
 
@@ -69,8 +68,7 @@ std::map<Id, schedule::Stored> StoreFile::read() {
   for (const auto& [production, records] : read_records()) {
     const auto head = decode<Head>(records.front());
     if (!head) throw CorruptStore("a schedule's papers make no sense");
-    schedule::Stored& stored = productions[production] = {
-        .papers = head->papers, .custody = head->custody, .is_copy = head->is_copy};
+    schedule::Stored& stored = productions[production] = {.papers = head->papers, .is_copy = head->is_copy};
     if (std::ssize(records) <= kSnapshotPosition) continue;
     stored.snapshot = records[kSnapshotPosition];
     stored.ticks.assign(records.begin() + kSnapshotPosition + 1, records.end());
@@ -107,7 +105,7 @@ void StoreFile::make_tables() {
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
-  put(production, kPapersPosition, encode(Head{save.papers, save.custody, save.is_copy}));
+  put(production, kPapersPosition, encode(Head{save.papers, save.is_copy}));
   if (save.snapshot) {
     database_.execute(fmt::format("DELETE FROM records WHERE production = {} AND position > {}",
                                   key_of(production), kPapersPosition));

@@ -2,7 +2,6 @@
 // of ids alone.
 #include <spdlog/spdlog.h>
 
-#include "as_run/strange_disk.h"
 #include "as_run/waiting_rows.h"
 #include "io/store_file.h"
 #include "io/store_keys.h"
@@ -89,7 +88,6 @@ Converted convert(const format4::Stored& old, const std::optional<format4::Ledge
 void count_as_lost(Converted& run) {
   run.stored.snapshot.clear();
   run.stored.ticks.clear();
-  run.stored.custody = schedule::Custody::kLost;
 }
 
 /// By their old keys.
@@ -144,9 +142,20 @@ Conversions from_format1(Database& database, const OldRecords& schedules, const 
   return converted;
 }
 
+/// The release had found this log to be another show's, and gave it to nobody. It stays out of this show's,
+/// whose rows the router copies from its peers, but none of it is deleted.
+void set_log_aside(const std::filesystem::path& folder, std::vector<RecordSave>& waiting) {
+  for (RecordSave& record : waiting) record.name = "other-show/" + record.name;
+  if (!std::filesystem::exists(folder)) return;
+  const std::filesystem::path aside = folder.string() + ".other-show";
+  std::filesystem::rename(folder, aside);
+  sync_folder(folder.parent_path());
+  spdlog::warn("this store's as-run log was another show's, and is now {}", aside.string());
+}
+
 /// Takes out what the as-run log kept among the schedules. Rows that waited go on waiting, since the disk may
 /// still have no room for them.
-std::vector<RecordSave> take_log_records(OldRecords& old) {
+std::vector<RecordSave> take_log_records(OldRecords& old, const std::filesystem::path& folder) {
   const format4::Stored& parked = old[migration::parked_rows_key()];
   std::vector<Buffer> packed{parked.snapshot};
   std::ranges::copy(parked.ticks, std::back_inserter(packed));
@@ -156,7 +165,7 @@ std::vector<RecordSave> take_log_records(OldRecords& old) {
     records.push_back({name, std::move(record)});
   if (const Buffer& held_back = old[migration::held_back_key()].snapshot;
       !held_back.empty() && held_back[0] != 0)
-    records.push_back(held_back_for_good());
+    set_log_aside(folder, records);
   for (const Id key : migration::old_log_keys()) old.erase(key);
   return records;
 }
@@ -206,7 +215,7 @@ void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   const std::int64_t was = version_;
   if (is_new() || was == kStoreVersion) return;
   OldRecords old = read_old(was, read_records());
-  const std::vector<RecordSave> log_records = take_log_records(old);
+  const std::vector<RecordSave> log_records = take_log_records(old, folder);
   Conversions converted = was == 1  ? from_format1(database_, old, show, folder)
                           : was < 4 ? from_format3(old)
                                     : from_format4(old);
@@ -219,7 +228,7 @@ void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   make_tables();
   for (const RecordSave& record : log_records) add(record);
   for (auto& [key, run] : converted) {
-    if (run.ledger) run.stored = {run.stored.papers, encode(*run.ledger), {}, run.stored.custody};
+    if (run.ledger) run.stored = {run.stored.papers, encode(*run.ledger)};
     add(key, run.stored.whole());
   }
   commit();

@@ -2,6 +2,8 @@
 // here.
 #include "migration/to_present.h"
 
+#include "migration/origins.h"
+
 namespace framelock::migration {
 namespace {
 
@@ -82,18 +84,16 @@ Switch to_present(const format4::Switch& cut) {
 }
 
 schedule::Ledger to_present(const format4::Ledger& ledger) {
-  return {.generation = present(ledger.generation),
+  return {.generation = with_origin(present(ledger.generation), ledger.origin),
           .first = ledger.first,
           .next = ledger.next,
-          .state = present(ledger.state),
-          .origin = ledger.origin};
+          .state = present(ledger.state)};
 }
 
 schedule::Stored to_present(const format4::Stored& stored) {
   return {.papers = {.number = present(stored.roster).number},
           .snapshot = stored.snapshot,
-          .ticks = stored.ticks,
-          .custody = static_cast<schedule::Custody>(stored.custody)};
+          .ticks = stored.ticks};
 }
 
 }  // namespace framelock::migration

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "migration/origins.h"
+
 namespace framelock {
 namespace {
 
@@ -18,7 +20,7 @@ schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
           .rate = rate,
           .random = [&host = node.host()] { return host.random(); },
           .batch_for = std::move(batch_for),
-          .has_eras = true};
+          .choose_migrated = migration::choose_ledger};
 }
 
 schedule::Conditions conditions_of(Node& node, MonoTime now, const Production& production, Rate rate) {

@@ -25,7 +25,7 @@ bool Applicant::wants_ledger(const Caller& caller) const {
          caller.standing.generation == request_->generation;
 }
 
-std::optional<Ledger> Applicant::poll(const MemberSetup& setup, const Standing& mine, Callers& callers) {
+std::optional<Ledger> Applicant::poll(const Standing& mine, const Callers& callers) {
   request_.reset();
   awaits_disks_ = false;
   const Ledger* seated = nullptr;
@@ -36,7 +36,6 @@ std::optional<Ledger> Applicant::poll(const MemberSetup& setup, const Standing& 
         std::tie(theirs.generation, theirs.next) > std::tie(request_->generation, request_->next))
       request_ = {theirs.generation, theirs.next};
   }
-  if (!request_) would_end_ = false;
   for (const Caller* caller : callers.current()) {
     const Ledger* ledger =
         request_ && !caller->is_starting() ? caller->ledger_of(request_->generation) : nullptr;
@@ -55,12 +54,7 @@ std::optional<Ledger> Applicant::poll(const MemberSetup& setup, const Standing& 
   };
   if (std::ranges::any_of(callers.current(), has_moved_on)) return std::nullopt;
   awaits_disks_ = seat.ticket != mine.starting->ticket && !have_stayers_saved(callers, *seated, place);
-  if (awaits_disks_) return std::nullopt;
-  would_end_ = !is_ordered_ && setup.would_end(seated->state);
-  if (!would_end_) return *seated;
-  if (!is_ordered_)
-    callers.forget_ledgers();  // It judges the next that come, since the peers' files may change.
-  return std::nullopt;
+  return awaits_disks_ ? std::nullopt : std::optional(*seated);
 }
 
 }  // namespace framelock::schedule

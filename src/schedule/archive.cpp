@@ -47,8 +47,7 @@ std::optional<Save> Archive::take_save(MonoTime now, const Papers& papers, const
   if (has_run_on) add({.tick = ledger->next - 1});
 
   writing_ = {papers, ledger != nullptr ? ledger->next : kNoTick, now};
-  if (ledger != nullptr) custody_ = Custody::kKept;
-  Save save{.papers = papers, .ticks = std::exchange(unsaved_, {}), .custody = custody_};
+  Save save{.papers = papers, .ticks = std::exchange(unsaved_, {})};
   if (ledger != nullptr && std::exchange(needs_snapshot_, false)) {
     invariant(is_well_formed(ledger->state), "a snapshot that is saved can be read back");
     snapshot_bytes_ = save.snapshot.emplace(encode(*ledger)).size();

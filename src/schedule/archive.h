@@ -22,8 +22,7 @@ inline constexpr Duration kStuckAfter = 1s;
 /// Decides what to save, one save at a time, and knows which ticks are on which disks.
 class Archive {
  public:
-  explicit Archive(const Papers& on_disk, Custody custody = Custody::kKept)
-      : on_disk_(on_disk), custody_(custody) {}
+  explicit Archive(const Papers& on_disk) : on_disk_(on_disk) {}
 
   /// The router has taken that place in a generation, so what was known of the disks no longer counts.
   void enter(int place);
@@ -40,8 +39,6 @@ class Archive {
 
   const Papers& on_disk() const { return on_disk_; }
   bool is_stuck(MonoTime now) const { return writing_ && now - writing_->began >= kStuckAfter; }
-  /// It stays with the disk until a ledger of a generation that the router has joined is saved.
-  Custody custody() const { return custody_; }
   /// Every tick before this one is on the disk of the life in that place. It is kNoTick until that has saved.
   FrameNumber saved(int place) const { return marks_[place]; }
   /// Every tick before this one has been on the disks of two lives that were seated together.
@@ -56,7 +53,6 @@ class Archive {
 
   int self_ = 0;
   Papers on_disk_;
-  Custody custody_;
   PerMember<FrameNumber> marks_{kNoTick, kNoTick, kNoTick};
   FrameNumber saved_twice_ = kNoTick;
   std::optional<Writing> writing_;

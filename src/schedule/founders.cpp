@@ -14,6 +14,10 @@ Gathering arrange(const Gathering& by_seat, const PerMember<Id>& wanted) {
   return std::ranges::all_of(offers, is_wanted) ? gather_routers(offers, wanted) : by_seat;
 }
 
+bool holds_ticket_of(const Era& era, const Gathering& gathering, int place) {
+  return gathering[place] && gathering[place]->terms.drawn == DrawnTicket{era.number, era.tickets[place]};
+}
+
 }  // namespace
 
 std::vector<Offer> offers_in(const Gathering& gathering) {
@@ -25,20 +29,15 @@ std::vector<Offer> offers_in(const Gathering& gathering) {
 }
 
 const Offer& most_advanced(std::span<const Offer> offers) {
-  const auto rank = [&](const Offer& offer) {
-    const Ledger& ledger = *offer.ledger;
-    const auto has_its_origin = [&](const Offer& other) { return other.ledger->origin == ledger.origin; };
-    const bool is_shared = ledger.origin != kNoOrigin && std::ranges::count_if(offers, has_its_origin) >= 2;
-    const int claim = is_shared ? 2 : static_cast<int>(ledger.has_history());
-    return std::tuple(ledger.generation.era, claim, ledger.generation, ledger.next);
+  const auto rank = [](const Offer& offer) {
+    return std::pair(offer.ledger->generation, offer.ledger->next);
   };
   return *std::ranges::max_element(offers, {}, rank);
 }
 
 std::optional<int> seat_held(const Starting& terms, const Ledger& ledger) {
-  const bool is_kept = terms.custody == Custody::kKept || terms.custody == Custody::kLevelsMoved;
   const std::optional<int> place = ledger.state.seats.place_of(terms.ticket);
-  if (!place || !is_kept || !ledger.do_tickets_count()) return std::nullopt;
+  if (!place || !ledger.do_tickets_count()) return std::nullopt;
   return terms.number >= ledger.state.seats[*place].promised ? place : std::nullopt;
 }
 
@@ -93,6 +92,21 @@ bool may_start(std::span<const Offer> gathered, const Point& note) {
   return seats_heard == kMembers || do_vouch(note, holders.at(0), holders.at(1));
 }
 
+/// Any one of their disks may have forgotten that the era has run, so none may be left out.
+std::optional<Gathering> gather_era(std::span<const Offer> offers, const Era& era) {
+  Gathering gathering = gather_routers(offers, era.routers);
+  int holders = 0;
+  for (int place = 0; place < kMembers; ++place) {
+    if (era.tickets[place] == kNoTicket) {
+      gathering[place].reset();
+    } else if (!gathering[place]) {
+      return std::nullopt;
+    }
+    holders += holds_ticket_of(era, gathering, place) ? 1 : 0;
+  }
+  return holders >= 2 ? std::optional(gathering) : std::nullopt;
+}
+
 Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& routers) {
   Gathering gathering;
   for (int place = 0; place < kMembers; ++place) {
@@ -133,14 +147,13 @@ void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& bef
   opening.has_new_tickets = false;
 }
 
-void seat_anew(Ledger& opening, const Gathering& gathering, const PerMember<Id>& routers,
-               const PerMember<Ticket>& tickets) {
+void seat_anew(Ledger& opening, const Gathering& gathering, const Era& era) {
   opening.state.seats = {};
   for (int place = 0; place < kMembers; ++place) {
     Seat& seat = opening.state.seats.places[place];
-    seat = {.node = routers[place], .first = opening.first, .stands_for = routers[place]};
-    if (!gathering[place]) continue;
-    seat.ticket = tickets[place];
+    seat = {.node = era.routers[place], .first = opening.first, .stands_for = era.routers[place]};
+    if (!holds_ticket_of(era, gathering, place)) continue;
+    seat.ticket = era.tickets[place];
     seat.life = gathering[place]->life;
     seat.promised = opening.generation.number;
   }

@@ -21,7 +21,7 @@ using Gathering = PerMember<std::optional<Offer>>;
 
 std::vector<Offer> offers_in(const Gathering& gathering);
 
-/// Generations can be compared only within one origin. With one bad disk at most, two have the right one.
+/// By generation, and then by tick.
 const Offer& most_advanced(std::span<const Offer> offers);
 
 /// The seat whose ticket it holds in that ledger, unless its store is known to have fallen behind the ticket.
@@ -34,13 +34,14 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
 /// Whether holders that have gathered need no order: every seat's router is there, or two vouch for each
 /// other.
 bool may_start(std::span<const Offer> gathered, const Point& note);
+/// All the routers for which that era records a ticket, if two of them still hold theirs.
+std::optional<Gathering> gather_era(std::span<const Offer> offers, const Era& era);
 /// Those of these routers that have made an offer.
 Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& routers);
 
 /// Seats the holders in a ledger that has just begun a generation. `before` is the one that it came from.
 void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& before);
-/// Seats all who have gathered, with these tickets. An absent router's seat has none.
-void seat_anew(Ledger& opening, const Gathering& gathering, const PerMember<Id>& routers,
-               const PerMember<Ticket>& tickets);
+/// Seats those that hold that era's tickets. Another router's seat has none.
+void seat_anew(Ledger& opening, const Gathering& gathering, const Era& era);
 
 }  // namespace framelock::schedule

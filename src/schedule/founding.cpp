@@ -63,13 +63,23 @@ Generation next_generation(const Founding::Scene& scene, std::span<const Offer> 
   return {scene.mine.era, std::max(highest + 1, scene.conditions.least_generation), scene.setup.draw()};
 }
 
-}  // namespace
-
+/// Names some processes, so that an order to start with them holds for no others.
 std::uint64_t name_of_order(std::span<const Life> lives) {
   std::uint64_t name = 0;
   for (const Life& life : lives) name += life.process;
   return name;
 }
+
+/// A ledger of no era is empty, or has been migrated.
+const Ledger& ledger_to_inherit(const MemberSetup& setup, std::span<const Offer> offers) {
+  const Ledger& best = *most_advanced(offers).ledger;
+  if (best.generation.era != 0 || !setup.choose_migrated) return best;
+  std::vector<const Ledger*> ledgers(offers.size());
+  std::ranges::transform(offers, ledgers.begin(), &Offer::ledger);
+  return setup.choose_migrated(ledgers);
+}
+
+}  // namespace
 
 void Founding::forget_try() {
   if (try_) failed_tries_ = std::min(failed_tries_ + 1, kMostDoublings);
@@ -86,11 +96,10 @@ void Founding::finish() {
 }
 
 void Founding::give_order() {
-  if (doubt() != Doubt::kNone) order_ = name_of_order(verdict_.lives);
+  if (doubt() == Doubt::kAhead) order_ = name_of_order(verdict_.lives);
 }
 
 void Founding::describe(Starting& starting, std::uint64_t number_on_disk) const {
-  starting.objects = doubt() == Doubt::kFileLoses;
   starting.order = order_;
   if (!try_) return;
   starting.proposal = try_->proposal;
@@ -142,12 +151,7 @@ void Founding::take_up_a_proposal(const Scene& scene) {
     if (!caller->is_starting() || !caller->standing.starting->proposal) continue;
     const Proposal& proposal = *caller->standing.starting->proposal;
     const Ledger* opening = caller->ledger_of(proposal.generation);
-    if (opening == nullptr || !names(proposal, scene.mine.life) || proposal.generation.era < scene.mine.era)
-      continue;
-    // One router's show file may be a slip, and holds up no two others.
-    const auto is_for_it = [&](Life life) { return has_taken_up(scene.callers.of(life), proposal); };
-    if (proposal.is_ordered || std::ranges::count_if(proposal.lives, is_for_it) >= 2 ||
-        !scene.setup.would_lose(opening->state))
+    if (opening != nullptr && names(proposal, scene.mine.life) && proposal.generation.era >= scene.mine.era)
       return take_up(scene, proposal, *opening);
   }
 }
@@ -158,7 +162,7 @@ void Founding::take_up(const Scene& scene, const Proposal& proposal, Ledger open
   verdict_ = {};
 }
 
-std::optional<Founding::Plan> Founding::plan_for(const Scene& scene, std::vector<Offer> offers) const {
+Founding::Plan Founding::plan_for(const Scene& scene, const std::vector<Offer>& offers) const {
   const Ledger& best = *most_advanced(offers).ledger;
   if (best.generation.era == scene.mine.era) {
     if (const auto holders = gather_holders(offers, scene.conditions.wanted)) {
@@ -166,23 +170,12 @@ std::optional<Founding::Plan> Founding::plan_for(const Scene& scene, std::vector
       if (theirs.generation.era == scene.mine.era) return Plan{*holders, Plan::Right::kTickets};
     }
   }
-  // With eras this gives no right to start, but only shows who is waiting for one.
-  const Plan waiting{gather_routers(offers, scene.conditions.wanted), Plan::Right::kWanted};
-  if (!scene.setup.has_eras) return waiting;
   // An era's own tickets found it only until it has run.
-  if (!era_ || era_->number != scene.mine.era ||
-      (best.generation.era == era_->number && best.do_tickets_count()))
-    return waiting;
-  Gathering gathering = gather_routers(offers, era_->routers);
-  for (int place = 0; place < kMembers; ++place) {
-    const DrawnTicket recorded{era_->number, era_->tickets[place]};
-    if (recorded.ticket == kNoTicket) {
-      gathering[place].reset();
-    } else if (!gathering[place] || gathering[place]->terms.drawn != recorded) {
-      return waiting;
-    }
+  const bool has_run = best.generation.era == scene.mine.era && best.do_tickets_count();
+  if (era_ && era_->number == scene.mine.era && !has_run) {
+    if (const auto holders = gather_era(offers, *era_)) return Plan{*holders, Plan::Right::kEra};
   }
-  return Plan{gathering, Plan::Right::kEra};
+  return Plan{gather_routers(offers, scene.conditions.wanted), Plan::Right::kNone};
 }
 
 bool Founding::waits_for_the_third(const Scene& scene, const Plan& plan) {
@@ -199,29 +192,22 @@ bool Founding::waits_for_the_third(const Scene& scene, const Plan& plan) {
          *partnered_since_ + at_this_rate(is_heard ? kWaitForHeard : kWaitForUnheard, scene.setup.rate);
 }
 
-Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& fresh,
-                       FrameNumber first) const {
+Founding::Opening Founding::open(const Scene& scene, const Plan& plan, const Generation& fresh,
+                                 FrameNumber first) const {
   const std::vector<Offer> offers = offers_in(plan.gathering);
-  const Rate rate = scene.setup.rate;
+  if (plan.right == Plan::Right::kNone)
+    return {.doubt = offers.size() < kMembers ? Doubt::kThirdMissing : Doubt::kDisksLost};
+  if (plan.right == Plan::Right::kTickets && !may_start(offers, scene.mine.note))
+    return {.doubt = Doubt::kThirdMissing};
+  const Ledger& before = ledger_to_inherit(scene.setup, offers);
+  Opening opening{before};
+  const bool is_wound_back = begin_generation(opening.ledger, fresh, scene.setup.rate, first);
   if (plan.right == Plan::Right::kEra) {
-    Opening opening{open_era(offers, era_->is_fresh, fresh, rate, first)};
-    seat_anew(opening.ledger, plan.gathering, era_->routers, era_->tickets);
-    return opening;
-  }
-  const bool has_tickets = plan.right == Plan::Right::kTickets;
-  const bool lacks_third = has_tickets ? !may_start(offers, scene.mine.note) : offers.size() < kMembers;
-  Opening opening = open_generation(offers, lacks_third, fresh, rate, first);
-  if (has_tickets) {
-    seat_holders(opening.ledger, plan.gathering, *most_advanced(offers).ledger);
+    seat_anew(opening.ledger, plan.gathering, *era_);
   } else {
-    const auto draw = [&] { return Ticket{scene.setup.draw()}; };
-    seat_anew(opening.ledger, plan.gathering, scene.conditions.wanted, {draw(), draw(), draw()});
+    seat_holders(opening.ledger, plan.gathering, before);
+    if (is_wound_back) opening.doubt = Doubt::kAhead;
   }
-  if (!has_tickets && scene.setup.has_eras && !lacks_third) opening.doubt = Doubt::kDisksLost;
-  const Doubt doubt = opening.doubt;
-  if (scene.setup.would_lose(opening.ledger.state) &&
-      (doubt == Doubt::kNone || doubt == Doubt::kLevelsMoved || doubt == Doubt::kAhead))
-    opening.doubt = Doubt::kFileLoses;
   return opening;
 }
 
@@ -230,8 +216,8 @@ void Founding::propose(const Scene& scene) {
   const auto is_mine = [&](const std::optional<Offer>& offer) {
     return offer && offer->node == scene.setup.node;
   };
-  const auto is_whole = [&](const std::optional<Plan>& plan) {
-    return plan && std::ranges::any_of(plan->gathering, is_mine) && offers_in(plan->gathering).size() >= 2;
+  const auto is_whole = [&](const Plan& plan) {
+    return std::ranges::any_of(plan.gathering, is_mine) && offers_in(plan.gathering).size() >= 2;
   };
   const auto rest = [&] {
     verdict_ = {};
@@ -240,46 +226,39 @@ void Founding::propose(const Scene& scene) {
   if (!scene.mine.closing) return rest();
 
   std::vector<Offer> offers = offers_of(scene);
-  std::optional<Plan> plan = plan_for(scene, offers);
-  if (!is_whole(plan) || waits_for_the_third(scene, *plan)) return rest();
+  Plan plan = plan_for(scene, offers);
+  if (!is_whole(plan) || waits_for_the_third(scene, plan)) return rest();
   // A router whose disk is stuck cannot promise, so it is left out if the others can do without it.
   const auto is_stuck = [&](const Offer& offer) {
     return (offer.node == scene.setup.node ? scene.mine : scene.callers.of(offer.life)->standing)
         .is_disk_stuck;
   };
   if (std::erase_if(offers, is_stuck) > 0 && offers.size() >= 2) {
-    const std::optional<Plan> without = plan_for(scene, offers);
-    if (without && without->right == Plan::Right::kTickets &&
-        may_start(offers_in(without->gathering), scene.mine.note))
+    const Plan without = plan_for(scene, offers);
+    if (without.right == Plan::Right::kTickets && may_start(offers_in(without.gathering), scene.mine.note))
       plan = without;
     if (!is_whole(plan)) return rest();
   }
-  offers = offers_in(plan->gathering);
+  offers = offers_in(plan.gathering);
   const std::optional<FrameNumber> first = first_tick(offers, scene.setup.rate);
-  const bool is_first_start = std::ranges::all_of(offers, [](const Offer& offer) {
-    return !offer.ledger->has_history() && offer.terms.custody == Custody::kKept;
-  });
-  if (!first || (plan->right == Plan::Right::kWanted && offers.size() < kMembers && is_first_start &&
-                 !scene.setup.has_eras))
-    return rest();
+  if (!first) return rest();
 
-  const PerMember<Life> lives = lives_in(plan->gathering);
-  const bool is_ordered =
-      plan->right == Plan::Right::kEra || std::ranges::any_of(offers, [&](const Offer& offer) {
-        return offer.terms.order == name_of_order(lives);
-      });
+  const PerMember<Life> lives = lives_in(plan.gathering);
+  const auto may_go_ahead = [&](Doubt doubt) {
+    const auto has_order = [&](const Offer& offer) { return offer.terms.order == name_of_order(lives); };
+    return doubt == Doubt::kNone || (doubt == Doubt::kAhead && std::ranges::any_of(offers, has_order));
+  };
   if (verdict_.lives != lives || scene.now >= verdict_.expires)
-    verdict_ = {lives, open(scene, *plan, {}, *first).doubt, scene.now + kVerdictLasts};
-  if (!is_ordered) std::erase_if(offers, [](const Offer& offer) { return offer.terms.objects; });
-  if (!is_ordered && (verdict_.doubt != Doubt::kNone || offers.size() < 2)) return ready_since_.reset();
+    verdict_ = {lives, open(scene, plan, {}, *first).doubt, scene.now + kVerdictLasts};
+  if (!may_go_ahead(verdict_.doubt)) return ready_since_.reset();
 
   if (!ready_since_) ready_since_ = scene.now;
   const auto turn = std::ranges::find(offers, scene.setup.node, &Offer::node) - offers.begin();
   if (scene.now < *ready_since_ + turn * at_this_rate(kTurnToPropose, scene.setup.rate)) return;
-  const Generation fresh = next_generation(scene, offers_in(plan->gathering));
-  Opening opening = open(scene, *plan, fresh, *first);
-  if (is_ordered || opening.doubt == Doubt::kNone)
-    take_up(scene, {fresh, lives, is_ordered}, std::move(opening.ledger));
+  const Generation fresh = next_generation(scene, offers);
+  Opening opening = open(scene, plan, fresh, *first);
+  if (may_go_ahead(opening.doubt))
+    take_up(scene, {fresh, lives, plan.right == Plan::Right::kEra}, std::move(opening.ledger));
 }
 
 }  // namespace framelock::schedule

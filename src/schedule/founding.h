@@ -2,13 +2,19 @@
 
 #include "schedule/callers.h"
 #include "schedule/cold_start.h"
+#include "schedule/founders.h"
 #include "schedule/setup.h"
 #include "schedule/timing.h"
 
 namespace framelock::schedule {
 
-/// Names some processes, so that an order to start with them holds for no others.
-std::uint64_t name_of_order(std::span<const Life> lives);
+/// Why a cold start could drop what was acknowledged, or use a tick again. It then needs an order.
+enum class Doubt : std::uint8_t {
+  kNone,
+  kDisksLost,     ///< Three routers have fewer than two tickets.
+  kThirdMissing,  ///< There are only two routers, and their disks do not vouch for each other.
+  kAhead,         ///< The schedule has run on a later time than this, and would be wound back.
+};
 
 /// One router's part in founding a generation: it weighs the offers, proposes or takes up a proposal, and
 /// waits for the promises. The member saves the number, and begins each new life.
@@ -43,10 +49,8 @@ class Founding {
 
   /// Why the start that it could make waits for an order.
   Doubt doubt() const { return verdict_.doubt; }
-  /// It counts only while there is a doubt, and then until one of the processes ends.
+  /// It counts only under Doubt::kAhead, and then until one of the processes ends.
   void give_order();
-  void give_order(std::uint64_t name) { order_ = name; }
-  void judge_again() { verdict_.expires = {}; }
   void set_era(const Era& era) { era_ = era; }
 
  private:
@@ -55,10 +59,14 @@ class Founding {
     Ledger opening;
     MonoTime ends;
   };
-  /// Who would found a generation, and by what right.
+  struct Opening {
+    Ledger ledger;
+    Doubt doubt = Doubt::kNone;
+  };
+  /// Who would found a generation, and by what right. With none, they are those that wait for an era.
   struct Plan {
     Gathering gathering;
-    enum class Right : std::uint8_t { kTickets, kEra, kWanted } right;
+    enum class Right : std::uint8_t { kTickets, kEra, kNone } right;
   };
   /// Of the last plan. It is kept for a while, since judging copies the whole state.
   struct Verdict {
@@ -71,7 +79,7 @@ class Founding {
   void take_up_a_proposal(const Scene& scene);
   void take_up(const Scene& scene, const Proposal& proposal, Ledger opening);
   void propose(const Scene& scene);
-  std::optional<Plan> plan_for(const Scene& scene, std::vector<Offer> offers) const;
+  Plan plan_for(const Scene& scene, const std::vector<Offer>& offers) const;
   bool waits_for_the_third(const Scene& scene, const Plan& plan);
   Opening open(const Scene& scene, const Plan& plan, const Generation& fresh, FrameNumber first) const;
 

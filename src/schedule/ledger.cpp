@@ -54,10 +54,6 @@ bool Ledger::lacks(const Milestone& milestone) const {
 }
 
 void Ledger::begin(const Generation& fresh, FrameNumber first_tick) {
-  if (origin == kNoOrigin || origin == kOriginOfOlderFormats) {
-    const Buffer tagged = encode(fresh);  // Its draw is random.
-    origin = std::max<Origin>(XXH32(tagged.data(), tagged.size(), 0), kOriginOfOlderFormats + 1);
-  }
   if (generation != Generation{}) ancestors.push_back({generation, state.commands});
   if (ancestors.size() > kMostAncestors) ancestors.erase(ancestors.begin());
   age_at_first = point().age;

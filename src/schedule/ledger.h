@@ -17,7 +17,6 @@ struct Ledger {
   FrameNumber first = 0;  ///< The generation's first tick.
   FrameNumber next = 0;   ///< The first uncommitted tick.
   ScheduleState state;
-  Origin origin = kNoOrigin;
   Duration age_at_first{};
   /// Its founding issued every ticket anew. Nobody votes until all the founders have saved it.
   bool has_new_tickets = false;
@@ -29,7 +28,6 @@ struct Ledger {
   static std::optional<Ledger> restore(const Stored& stored);
 
   bool has_run() const { return next > first; }
-  bool has_history() const { return has_run() || age_at_first > 0ns || state.commands > 0; }
   /// Until then some founder's disk may still hold an earlier ticket, and could start from that.
   bool do_tickets_count() const { return has_run() || !has_new_tickets; }
   /// As it was before that tick of this generation.

@@ -8,7 +8,7 @@ Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> rest
     : setup_(std::move(setup)),
       found_damage_(!restored),
       papers_(disk.papers),
-      archive_(disk.papers, found_damage_ ? Custody::kLost : disk.custody),
+      archive_(disk.papers),
       ledger_(std::move(restored).value_or(Ledger{})),
       life_{.process = setup_.draw()} {
   if (found_damage_ || disk.is_copy) papers_.drop_tickets();
@@ -60,10 +60,9 @@ void Member::receive(MonoTime now, Id from, const Report& report) {
   if (std::ranges::none_of(peers_, has_since_joined)) callers_.hear(now, from, report);
 }
 
-/// Another show's routers count from elsewhere.
 void Member::take_note(const Standing& theirs) {
   papers_.era = std::max(papers_.era, theirs.era);
-  if (theirs.origin == ledger_.origin) papers_.note = std::max(papers_.note, theirs.note);
+  papers_.note = std::max(papers_.note, theirs.note);
 }
 
 /// The new life knows nothing of what the old one said or was told.
@@ -203,7 +202,6 @@ Standing Member::standing(MonoTime now) const {
                     .era = papers_.era,
                     .note = papers_.note,
                     .is_disk_stuck = archive_.is_stuck(now),
-                    .origin = ledger_.origin,
                     .generation = ledger_.generation,
                     .next = ledger_.next,
                     .closing = closing_};

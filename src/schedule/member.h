@@ -44,9 +44,8 @@ class Member {
   void receive(MonoTime now, Id from, const Report& report);
   /// The last poll's save is on disk.
   void saved() { archive_.finish_save(); }
-  /// Lets a start go ahead in spite of a doubt. It does nothing unless `needs_order()`.
-  void give_order();
-  void on_new_file() { founding_.judge_again(); }
+  /// Lets a start wind the schedule back. It does nothing unless the doubt is Doubt::kAhead.
+  void give_order() { founding_.give_order(); }
   /// Draws and saves a ticket for an era that is called for, unless it has one. It carries on meanwhile.
   void draw_ticket(std::uint64_t era);
   /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has
@@ -208,8 +207,7 @@ class Member {
   bool has_heard_a_vote_ = false;
   bool is_unseated_ = false;  ///< A report has shown that another life has its seat.
   MonoTime committed_at_;
-  std::optional<Life> unfit_partner_;  ///< It is stalled beside this one, and they could not start alone.
-  bool is_ordered_to_leave_ = false;
+  bool has_unfit_partner_ = false;  ///< It is stalled beside one router, and they could not start alone.
   std::optional<Nomination> nomination_;
   FrameNumber claim_offered_ = kNoTick;
   std::pair<FrameNumber, std::uint64_t> unanswered_{};  ///< A tick, and the count of commands after it.

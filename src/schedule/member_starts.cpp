@@ -15,16 +15,8 @@ constexpr Duration kWaitForClocks = 2s;
 }  // namespace
 
 Doubt Member::doubt() const {
-  if (is_in_generation_) return unfit_partner_ ? Doubt::kThirdMissing : Doubt::kNone;
-  return applicant_.would_end() ? Doubt::kRejoinLoses : founding_.doubt();
-}
-
-void Member::give_order() {
-  applicant_.give_order();
-  founding_.give_order();
-  if (!is_in_generation_ || !unfit_partner_ || setup_.has_eras) return;
-  founding_.give_order(name_of_order(std::array{life_, *unfit_partner_}));
-  is_ordered_to_leave_ = true;
+  if (!is_in_generation_) return founding_.doubt();
+  return has_unfit_partner_ ? Doubt::kThirdMissing : Doubt::kNone;
 }
 
 Starting Member::offer() const {
@@ -32,7 +24,6 @@ Starting Member::offer() const {
                     .number = papers_.number,
                     .point = ledger_.point(),
                     .seen = papers_.seen,
-                    .custody = archive_.custody(),
                     .drawn = drawn_ticket() ? papers_.drawn : DrawnTicket{}};
   founding_.describe(starting, archive_.on_disk().number);
   if (!starting.proposal) starting.request = applicant_.request();
@@ -54,7 +45,7 @@ bool Member::may_found(MonoTime now, const Conditions& conditions) const {
     const Hop& link = conditions.links[peer];
     return link.has_time || (!link.up && now >= *starting_since_ + kWaitForClocks);
   };
-  return conditions.timebase.locked && conditions.may_cold_start &&
+  return conditions.timebase.locked &&
          (conditions.is_time_confirmed || std::ranges::all_of(peers_of(self_), is_settled));
 }
 
@@ -62,7 +53,7 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   if (!starting_since_) starting_since_ = now;
   closing_ = may_found(now, conditions) ? std::optional(conditions.closed_by(now)) : std::nullopt;
   if (founding_.proposal() == nullptr) {
-    if (auto ledger = applicant_.poll(setup_, standing(now), callers_))
+    if (auto ledger = applicant_.poll(standing(now), callers_))
       return enter(now, *std::move(ledger), effects);
   }
   const Founding::Outcome outcome =
@@ -81,7 +72,6 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
     if (!is_ordered) effects.other_history = encode(ledger_);
     papers_.answered = {};
   }
-  if (ledger.origin != ledger_.origin) papers_.note = {};
   ledger_ = std::move(ledger);
   self_ = *seats().place_of(life_);
   first_ = seats()[self_].first;
@@ -103,8 +93,7 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
   applicant_ = {};
   starting_since_.reset();
   is_in_generation_ = true;
-  has_heard_a_vote_ = is_unseated_ = is_ordered_to_leave_ = false;
-  unfit_partner_.reset();
+  has_heard_a_vote_ = is_unseated_ = has_unfit_partner_ = false;
   committed_at_ = now;
   claim_offered_ = kNoTick;
   unanswered_ = {};
@@ -135,16 +124,16 @@ void Member::check_seats(const Generation& generation, const Seats& theirs) {
 }
 
 bool Member::must_leave(MonoTime now) {
-  unfit_partner_.reset();
+  has_unfit_partner_ = false;
   if (cross_check_.is_outvoted()) {
     ++counters_.divergences;
     return true;
   }
   const auto runs_a_later_one = [&](const Caller* caller) {
     const Standing& theirs = caller->standing;
-    return !theirs.starting && theirs.origin == ledger_.origin && theirs.generation > ledger_.generation;
+    return !theirs.starting && theirs.generation > ledger_.generation;
   };
-  if (!is_seated() || is_unseated_ || is_ordered_to_leave_ || papers_.era > ledger_.generation.era ||
+  if (!is_seated() || is_unseated_ || papers_.era > ledger_.generation.era ||
       std::ranges::any_of(callers_.current(), runs_a_later_one))
     return true;
 
@@ -180,7 +169,7 @@ bool Member::must_start_with(MonoTime now, const Standing& partner) {
   if (now < committed_at_ + kStalledAfter + silence()) return false;
   if (partner.starting &&
       !(seat_held(*partner.starting, ledger_) && do_vouch(papers_.note, offer(), *partner.starting))) {
-    unfit_partner_ = partner.life;
+    has_unfit_partner_ = true;
     return false;
   }
   const bool is_elsewhere = !partner.starting && partner.generation != ledger_.generation;

@@ -66,23 +66,4 @@ struct Papers {
   bool operator==(const Papers&) const = default;
 };
 
-/// Drawn at a production's first start, and inherited by every later generation. It tells one show's disks
-/// from those of another, such as a rehearsal's, whose generations count from elsewhere.
-using Origin = std::uint32_t;
-inline constexpr Origin kNoOrigin = 0;
-/// Three routers migrate their stores apart, and must come to the same one.
-inline constexpr Origin kOriginOfOlderFormats = 1;
-
-/// What has become of a production's schedule on one disk, since its router last joined and saved.
-/// The numbers are on disk.
-enum class Custody : std::uint8_t {
-  kKept = 0,         ///< Nothing. A new disk has this too.
-  kLost = 1,         ///< There may have been one that this disk cannot give.
-  kElsewhere = 2,    ///< The router has run a show file that gave the production to other routers or stores.
-  kRemoved = 3,      ///< The router has run a show file without the production.
-  kSuccessor = 4,    ///< The production came in the same file that removed another, which had work on it.
-  kLevelsMoved = 5,  ///< It is kept, but the show file has removed or reordered levels under a breakaway.
-  kPutBack = 6,      ///< It was removed, and has come back in place of a successor that never started.
-};
-
 }  // namespace framelock::schedule

@@ -14,7 +14,7 @@ namespace framelock::schedule {
 struct Proposal {
   Generation generation;
   PerMember<Life> lives{};  ///< Each must promise, though one without a ticket is no founder.
-  bool is_ordered = false;
+  bool is_ordered = false;  ///< It founds an era, so what it leaves out was given up on purpose.
 
   bool operator==(const Proposal&) const = default;
 };
@@ -34,11 +34,9 @@ struct Starting {
   std::uint64_t number = 0;
   Point point;
   PerMember<SeenSave> seen{};
-  Custody custody = Custody::kKept;
 
   DrawnTicket drawn;        ///< Once it is on disk.
-  bool objects = false;     ///< Its show file would lose something of the state that it would start from.
-  std::uint64_t order = 0;  ///< Names the processes that it has been ordered to start with.
+  std::uint64_t order = 0;  ///< Names the processes that it has been ordered to wind the schedule back with.
   std::optional<SeatRequest> request;
   std::optional<Proposal> proposal;
   bool has_promised = false;
@@ -61,7 +59,6 @@ struct Standing {
   bool is_disk_stuck = false;
 
   // Of the sender's ledger: the one that it offers, if it is starting.
-  Origin origin = kNoOrigin;
   Generation generation;
   FrameNumber next = 0;
 

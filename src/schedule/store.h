@@ -23,8 +23,7 @@ struct Save {
   Papers papers;
   std::optional<Buffer> snapshot;  ///< An encoded Ledger. It replaces the last, and all ticks before these.
   std::vector<Buffer> ticks;       ///< Encoded CommittedTicks, to go after those already there.
-  Custody custody = Custody::kKept;
-  bool is_copy = false;  ///< Only a disk sets it.
+  bool is_copy = false;            ///< Only a disk sets it.
 };
 
 /// All that the saves so far add up to. The default value is an empty disk.
@@ -32,13 +31,11 @@ struct Stored {
   Papers papers;
   Buffer snapshot;
   std::vector<Buffer> ticks;
-  Custody custody = Custody::kKept;
   /// The files were copied here from elsewhere, and no member has saved in this schedule since.
   bool is_copy = false;
 
   void add(const Save& save) {
     papers = save.papers;
-    custody = save.custody;
     is_copy = save.is_copy;
     if (save.snapshot) {
       snapshot = *save.snapshot;
@@ -49,7 +46,7 @@ struct Stored {
 
   /// The one save that an empty disk needs to hold this.
   Save whole() const {
-    return {papers, snapshot.empty() ? std::nullopt : std::optional(snapshot), ticks, custody, is_copy};
+    return {papers, snapshot.empty() ? std::nullopt : std::optional(snapshot), ticks, is_copy};
   }
 
   bool operator==(const Stored&) const = default;
@@ -63,11 +60,6 @@ class Store : public Records {
   /// Returns at once. `done` is called later, on any thread, when a power cut can no longer undo the save.
   /// A save that fails is tried again until it succeeds, so `done` may outlive the member that asked.
   virtual void save(Id production, Save save, std::function<void()> done) = 0;
-  /// Notes what has become of a production's schedule, and changes nothing else.
-  void set_custody(Id production, Custody custody) {
-    if (const Stored stored = load(production); stored.custody != custody)
-      save(production, {.papers = stored.papers, .custody = custody, .is_copy = stored.is_copy}, [] {});
-  }
   virtual AsRunDisk& as_run() = 0;
   virtual void add_status(Status& status) const = 0;
 };

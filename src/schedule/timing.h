@@ -52,8 +52,7 @@ struct Conditions {
   Duration lead{};         ///< The one in force. Slots close the production's slack earlier still.
   PerMember<Hop> links{};  ///< To each of `Member::routers`.
   Hops usual{};
-  bool is_time_confirmed = true;  ///< Otherwise the timekeepers' hosts may yet overrule it.
-  bool may_cold_start = true;     ///< Otherwise other routers may yet say that the production has been there.
+  bool is_time_confirmed = true;              ///< Otherwise the timekeepers' hosts may yet overrule it.
   PerMember<Id> wanted = production.routers;  ///< The seats move to these, one at a time.
   std::span<const Id> spares;                 ///< In the order in which they take a dead router's seat.
   std::span<const Id> ready;                  ///< Those of both kinds that may be seated now.

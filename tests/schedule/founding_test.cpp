@@ -60,19 +60,24 @@ TEST_F(Starts, ARouterThatWasLongAwayDoesNotStartWithAnotherWithoutAnOrder) {
   cut_power({0, 1});
   run(5s, {0, 1});
   for (const int member : {0, 1}) EXPECT_EQ(logic(member).doubt(), Doubt::kThirdMissing);
-  logic(1).give_order();
+  cluster.call_era(2);
   run(200ms, {0, 1});
   EXPECT_TRUE(on_time(0) && on_time(1) && has(0, take));
 }
 
-TEST_F(Starts, AnOrderForTwoDoesNotOutliveEither) {
-  run(kVouchingAllowance + 2s, {1, 2});
-  cut_power({0, 1});
-  run(5s, {0, 1});
+TEST_F(Starts, AScheduleThatIsFarAheadIsWoundBackOnlyByAnOrderToTheseProcesses) {
+  for (const ProcessPtr& each : cluster.processes()) each->clock_error = 1h;
+  run(2s);
   logic(1).give_order();
-  restart(0);
-  run(10s, {0, 1});
-  EXPECT_FALSE(logic(0).joined() || logic(1).joined());
+  cut_power({0, 1});
+  for (int tries = 0; tries < 2; ++tries) {
+    restart(0);
+    run(10s, {0, 1});
+    ASSERT_EQ(logic(1).doubt(), Doubt::kAhead);
+    logic(1).give_order();
+  }
+  run(200ms, {0, 1});
+  EXPECT_TRUE(on_time(0) && on_time(1));
 }
 
 TEST_F(Starts, ASurvivorBesideAnEmptyDiskWaitsForTheThirdInItsGeneration) {
@@ -88,7 +93,7 @@ TEST_F(Starts, ASurvivorBesideAnEmptyDiskStartsOnAnOrder) {
   const std::uint64_t take = acknowledged_take();
   replace(0, {});
   run(5s, {0, 1});
-  logic(1).give_order();
+  cluster.call_era(2);
   run(3s, {0, 1});
   EXPECT_TRUE(on_time(0) && on_time(1) && has(0, take));
   acknowledged_take({0, 1});
@@ -98,7 +103,8 @@ TEST_F(Starts, TwoEmptyDisksAreNoFirstStart) {
   replace(0, {});
   replace(1, {});
   run(10s, {0, 1});
-  EXPECT_FALSE(logic(0).joined() || logic(0).needs_order());
+  EXPECT_FALSE(logic(0).joined());
+  EXPECT_EQ(logic(0).doubt(), Doubt::kThirdMissing);
 }
 
 TEST_F(Starts, TwoClocksThatDisagreeStartNothing) {
@@ -168,41 +174,6 @@ TEST_F(StartsWithHostClocks, ARestoredShowOutranksWhatFollowedItsBackup) {
   for (int member = 0; member < kMembers; ++member) replace(member, backups[member]);
   run(200ms);
   EXPECT_GT(logic(0).ledger().generation, abandoned);
-}
-
-class NewLayers : public MemberRig {
- protected:
-  void start(PerMember<bool> has_new_layers) {
-    cluster.has_harmful_file = has_new_layers;
-    cut_power();
-    run(5s);
-  }
-  int count_joined() const {
-    return static_cast<int>(
-        std::ranges::count_if(std::array{0, 1, 2}, [&](int member) { return logic(member).joined(); }));
-  }
-};
-
-TEST_F(NewLayers, OneRouterOnTheOldFileIsNoOrder) {
-  start({true, true, false});
-  EXPECT_EQ(count_joined(), 0);
-  for (const int member : {0, 1}) EXPECT_EQ(logic(member).doubt(), Doubt::kFileLoses);
-  logic(0).give_order();
-  run(200ms);
-  EXPECT_EQ(count_joined(), 3);
-}
-
-TEST_F(NewLayers, AnOrderToOneRouterStartsAll) {
-  start({true, true, true});
-  EXPECT_EQ(count_joined(), 0);
-  logic(1).give_order();
-  run(200ms);
-  EXPECT_EQ(count_joined(), 3);
-}
-
-TEST_F(NewLayers, OneRouterOnTheNewFileHoldsNobodyUp) {
-  start({true, false, false});
-  EXPECT_EQ(count_joined(), 3);
 }
 
 TEST(Vouching, NeedsBothOffersNearTheNoteAndANumberAsHigh) {

@@ -14,7 +14,6 @@ class MemberTest : public MemberRig {
     const Seat& seat = logic(0).state().seats[member];
     return {.to = node_of(0),
             .standing = {.life = seat.life,
-                         .origin = logic(0).ledger().origin,
                          .generation = logic(0).ledger().generation,
                          .place = static_cast<std::uint8_t>(member),
                          .first = seat.first}};
@@ -77,15 +76,16 @@ TEST_F(MemberTest, TwoEmptyDisksBesideAUsedOneWaitForAnOrder) {
   const std::uint64_t take = press();
   run(100ms);
   ASSERT_TRUE(cluster.pressed(take).answered);
-  logic(1).give_order();  // Too early to count.
   replace(0, {});
   replace(2, {});
   run(2s);
+  logic(1).give_order();  // Only an era issues tickets.
+  run(4s);
   for (int member = 0; member < kMembers; ++member) {
     EXPECT_TRUE(logic(member).needs_order());
     EXPECT_TRUE(logic(member).airable().empty());
   }
-  logic(2).give_order();
+  cluster.call_era();
   run(400ms);
   for (int member = 0; member < kMembers; ++member) {
     EXPECT_TRUE(on_time(member) && !logic(member).needs_order());
@@ -101,15 +101,15 @@ TEST_F(MemberTest, DisksThatMakeNoSenseWaitForAnOrderThroughRestarts) {
     for (int member = 0; member < kMembers; ++member)
       EXPECT_TRUE(logic(member).found_damage() && logic(member).needs_order() && !logic(member).joined());
   }
-  logic(2).give_order();
+  cluster.call_era();
   run(400ms);
   for (int member = 0; member < kMembers; ++member) {
     EXPECT_TRUE(on_time(member));
-    EXPECT_EQ(process(member)->disk->custody, Custody::kKept);
+    EXPECT_TRUE(Ledger::restore(*process(member)->disk));
   }
 }
 
-TEST_F(MemberTest, ADiskFromAnotherShowPutsNobodyOut) {
+TEST_F(MemberTest, AMigratedDiskWithAHigherGenerationPutsNobodyOut) {
   const std::uint64_t take = press();
   run(100ms);
   Ledger rehearsal;

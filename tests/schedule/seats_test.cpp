@@ -60,26 +60,12 @@ TEST_F(Claims, ALateRequestOfADeadLifeUnseatsNobody) {
 /// Five routers, of which the first three have founded an era.
 class Moves : public MemberRig {
  protected:
-  Moves() : MemberRig({.routers = kMostRouters}) { found(1, {0, 1, 2}); }
+  Moves() : MemberRig({.routers = kMostRouters}) {}
 
   void run_all(Duration span) { run(span, {0, 1, 2, 3, 4}); }
   void want(PerMember<int> members) {
-    for (const ProcessPtr& each : cluster.processes())
-      std::ranges::transform(members, each->wanted.begin(), node_of);
-  }
-  /// Those of `members` that are `present` found it.
-  void found(std::uint64_t number, PerMember<int> members,
-             std::initializer_list<int> present = {0, 1, 2, 3, 4}) {
-    want(members);
-    Era era{number, process(0)->wanted};
-    for (const int member : present) logic(member).draw_ticket(number);
-    run(10ms, present);
-    for (int place = 0; place < kMembers; ++place) {
-      if (std::ranges::count(present, members[place]) > 0)
-        era.tickets[place] = logic(members[place]).drawn_ticket().value();
-    }
-    for (const int member : present) logic(member).found(era);
-    run(200ms, present);
+    std::ranges::transform(members, cluster.wanted.begin(), node_of);
+    for (const ProcessPtr& each : cluster.processes()) each->wanted = cluster.wanted;
   }
   std::set<int> voters() const {
     std::set<int> members;
@@ -118,14 +104,11 @@ TEST_F(Moves, ASpareTakesADeadSeatAndKeepsItWhenTheRouterReturns) {
 }
 
 TEST_F(Moves, AnErasTicketsDoNotFoundItAgainOnceTheSeatsHaveMovedOn) {
-  const Era era{
-      1, process(0)->wanted, {*logic(0).drawn_ticket(), *logic(1).drawn_ticket(), *logic(2).drawn_ticket()}};
   want({3, 4, 2});
   run_all(2s);
   press();
   run(200ms, {3, 4});
   cut_power({0, 1, 2});
-  for (const int member : {0, 1, 2}) logic(member).found(era);
   run(10s);
   EXPECT_EQ(voters(), std::set<int>());
 }
@@ -133,9 +116,11 @@ TEST_F(Moves, AnErasTicketsDoNotFoundItAgainOnceTheSeatsHaveMovedOn) {
 TEST_F(Moves, AnEraStartsFromWhatItsRoutersHoldAndEndsTheLastOne) {
   const std::uint64_t take = press();
   run_all(200ms);
-  found(2, {2, 3, 4}, {2, 3});
-  EXPECT_TRUE(on_time(2) && on_time(3) && has(3, take));
   want({2, 3, 4});
+  cluster.call_era(4);
+  run(200ms, {2, 3});
+  for (const int member : {0, 1}) process(member)->hears_catalogue = false;
+  EXPECT_TRUE(on_time(2) && on_time(3) && has(3, take));
   run_all(2s);
   EXPECT_EQ(voters(), (std::set{2, 3, 4}));
   EXPECT_FALSE(logic(0).joined() || logic(1).joined());

@@ -143,14 +143,14 @@ TEST_F(StoreTest, AMissingRecordMakesItAnEmptyDiskWithAnAlarm) {
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
 }
 
-TEST_F(StoreTest, ADamagedFileCountsAsLostUntilTheScheduleIsSavedAgain) {
+TEST_F(StoreTest, ADamagedFileGivesNoTicketUntilTheScheduleIsSavedAgain) {
   save(kWorld, save_of(1, true));
   edit("DELETE FROM records WHERE position = 2");
   Show show;
   show.productions[kWorld];
   for (int restarts = 0; restarts < 3; ++restarts) {
     store.emplace(directory, faults, show);
-    EXPECT_EQ(store->load(kWorld).custody, schedule::Custody::kLost);
+    EXPECT_EQ(store->load(kWorld), schedule::Stored{});
     if (restarts == 1) save(kOther, {});
   }
   save(kWorld, save_of(2, true));

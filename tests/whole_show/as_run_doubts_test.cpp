@@ -735,10 +735,15 @@ TEST_F(MoveToNewMachines, TheDoubtEndsIfTheDesksStoresAreEmptied) {
   expect_whole(studio, 0, annas);
 }
 
-/// To the new routers, a trial under other names looks just like a move.
-TEST_F(MoveToNewMachines, KnownBugADeskFromATrialPutsANewShowsLogInDoubt) {
-  start_on(moved(false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch(studio, {}, true).missing, IsEmpty()), "home");
+TEST(AsRunDoubts, ADeskFromATrialSaysSoAndPutsNoOtherDesksLogInDoubt) {
+  Studio studio;
+  studio.press(Take{to(3)});
+  kill(studio, "a/desk");
+  start_in_another_show(studio, "a/desk");
+  studio.world.run_for(20s);
+  const Machine& desk = studio.cluster.machine(id_of("a/desk"));
+  EXPECT_GT(std::ranges::count(desk.node()->status(desk.now()).alarms, "other_show", &Alarm::kind), 0);
+  EXPECT_THAT(fetch(studio, {}, true).missing, IsEmpty());
 }
 
 TEST(AsRunDoubts, SpareRoutersThatAreOffRaiseNoDoubt) {

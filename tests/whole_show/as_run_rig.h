@@ -75,6 +75,13 @@ inline void start(Studio& studio, const std::string& router, const ShowPtr& show
   studio.cluster.machine(id_of(router)).start<Router>(version, disk);
 }
 
+/// Its store was founded apart, as a rehearsal's or a trial's is.
+inline void start_in_another_show(Studio& studio, const std::string& node) {
+  Engineer other(99, studio.cluster.engineer().first_version().file.text);
+  disk_of(studio, node).contents.records.put(std::string(kVersionRecord), encode(other.first_version()));
+  studio.cluster.start(id_of(node));
+}
+
 /// They lose power together, and come back on healthy disks.
 inline void restart(Studio& studio, std::span<const std::string> routers, const ShowPtr& show) {
   for (const std::string& router : routers) {

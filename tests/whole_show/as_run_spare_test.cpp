@@ -1,6 +1,4 @@
 // A router comes back on a disk whose schedule is not the one that the other two run.
-#include <gtest/gtest-spi.h>
-
 #include "as_run_rig.h"
 
 namespace framelock::sim {
@@ -30,12 +28,16 @@ class SpareDisk : public testing::Test {
     start(studio, "a/r3", studio.show);
     studio.world.run_for(40s);
   }
-  /// Anna cuts the show, and Bob a rehearsal on empty stores. Returns the show's disks.
-  Disks rehearse() {
+  /// Anna cuts the show, and Bob a rehearsal on empty stores. The show goes on with two of its own disks.
+  void leave_a_rehearsal_on_the_third() {
     cut("anna", 2);
-    Disks real = swap_in({});
+    const Disks real = swap_in({});
     cut("bob", 4);
-    return real;
+    const Disks rehearsal = swap_in(real);
+    kill(studio, "a/r3");
+    disk_of(studio, "a/r3").contents = rehearsal[2];
+    start_in_another_show(studio, "a/r3");
+    studio.world.run_for(40s);
   }
   std::vector<std::string> operators() {
     const AsRunResult log = fetch(studio, {});
@@ -48,37 +50,37 @@ class SpareDisk : public testing::Test {
   }
   bool is_alarmed(const std::string& router) {
     Machine& machine = studio.cluster.machine(id_of(router));
-    return std::ranges::count(machine.node()->status(machine.now()).alarms, "as_run_failing", &Alarm::kind) >
-           0;
+    return std::ranges::count(machine.node()->status(machine.now()).alarms, "other_show", &Alarm::kind) > 0;
   }
 
   Studio studio;
 };
 
 TEST_F(SpareDisk, ARehearsalsCutsStayOutOfTheLogOfARunningShow) {
-  restart_third_on(swap_in(rehearse())[2]);
+  leave_a_rehearsal_on_the_third();
   cut("carla", 3);
   EXPECT_THAT(operators(), ElementsAre("anna", "carla"));
   EXPECT_TRUE(is_alarmed("a/r3"));
-  EXPECT_FALSE(is_alarmed("a/r1"));
-
-  restart(studio, kRouters, studio.show);
-  studio.world.run_for(40s);
-  EXPECT_THAT(operators(), ElementsAre("anna", "carla")) << "after a power cut";
+  EXPECT_EQ(cuts_of(studio, "a/r3").at(0).operator_name, "bob") << "nothing is deleted";
   replace_disk(studio, "a/r3", studio.show);
   EXPECT_THAT(operators(), ElementsAre("anna", "carla"));
   EXPECT_FALSE(is_alarmed("a/r3"));
 }
 
 TEST_F(SpareDisk, ARehearsalsCutsStayOutOfTheLogAtAColdStart) {
-  cut("bob", 4);
-  const Disks rehearsal = swap_in({});
-  cut("anna", 2);
-  stop_in_order(studio, kRouters);
-  disk_of(studio, "a/r3").contents = rehearsal[2];
-  restart(studio, kRouters, studio.show);
+  leave_a_rehearsal_on_the_third();
+  restart(studio, std::span(kRouters).first(2), studio.show);
   studio.world.run_for(40s);
   EXPECT_THAT(operators(), ElementsAre("anna"));
+}
+
+TEST_F(SpareDisk, ARehearsalsCutsAreNotReadWhileTheStartWaits) {
+  leave_a_rehearsal_on_the_third();
+  kill(studio, "a/r2");
+  restart(studio, std::span(kRouters).first(1), studio.show);
+  const std::vector<AsRun> log = fetch(studio, {}, true).cuts;
+  EXPECT_EQ(log.at(0).operator_name, "anna");
+  EXPECT_EQ(std::ranges::count(log, "bob", &AsRun::operator_name), 0);
 }
 
 TEST_F(SpareDisk, ACopyFromBeforeTheScheduleBeganAfreshIsOneOfTheShowsOwn) {
@@ -89,7 +91,6 @@ TEST_F(SpareDisk, ACopyFromBeforeTheScheduleBeganAfreshIsOneOfTheShowsOwn) {
   swap_in(logs);
   cut("carla", 3);
   restart_third_on(copy);
-  EXPECT_FALSE(is_alarmed("a/r3"));
   kill(studio, "a/r1");
   kill(studio, "a/r2");
   EXPECT_THAT(fetch(studio, {}, true).cuts, testing::SizeIs(rows_of(studio, "a/r1").size()));
@@ -104,50 +105,8 @@ TEST_F(SpareDisk, SoIsOneFromBeforeTheFirstCut) {
   restart(studio, kRouters, studio.show);
   cut("carla", 3);
   restart_third_on(copy);
-  EXPECT_FALSE(is_alarmed("a/r3"));
+  EXPECT_EQ(metric(studio, "a/r3", "as_run_copying"), 0);
   EXPECT_THAT(operators(), ElementsAre("carla"));
-}
-
-TEST_F(SpareDisk, ALogThatIsHeldBackIsKeptAndJoinsTheOthersOnceItsSchedulesAreDeleted) {
-  restart_third_on(rehearse()[2]);
-  ASSERT_THAT(operators(), ElementsAre("bob"));
-  Disk::Contents disk = disk_of(studio, "a/r3").contents;
-  keep_only_the_log(disk);
-  restart_third_on(disk);
-  EXPECT_THAT(operators(), ElementsAre("anna", "bob"));
-}
-
-/// A known fault, which journal/bug-a-spares-rehearsal-enters-the-log.md explains.
-TEST_F(SpareDisk, KnownBugARehearsalsCutsAreNotReadWhileTheStartWaits) {
-  Disks disks = rehearse();
-  stop_in_order(studio, kRouters);
-  disk_of(studio, "a/r1").contents = disks[0];
-  restart(studio, std::array{kRouters[0], kRouters[2]}, studio.show);
-  const std::vector<AsRun> log = fetch(studio, {}, true).cuts;
-  ASSERT_EQ(log.at(0).operator_name, "anna");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.back().operator_name, "anna"), "bob");
-}
-
-TEST_F(SpareDisk, KnownBugARehearsalOfAnotherProductionStaysOutOfTheLog) {
-  cut("anna", 2);
-  stop_in_order(studio, kRouters);
-  Disks real;
-  for (std::size_t each = 0; each < real.size(); ++each)
-    std::swap(real.at(each), disk_of(studio, kRouters.at(each)).contents);
-  const ShowPtr trial = with_text_changed(studio, R"("home")", R"("trial")");
-  restart(studio, kRouters, trial);
-  reload(studio, trial);
-  const Take take{{{id_of("trial/out1"), {id_of("v1/cam4")}}}};
-  const Press press{.operator_name = "bob", .sender = "bob", .production = id_of("trial"), .action = take};
-  ASSERT_EQ(studio.submit(press).result, Result::kAck);
-  studio.world.run_for(5s);
-  const Disks rehearsal = swap_in(real);
-  reload(studio, studio.show);
-  ASSERT_THAT(operators(), ElementsAre("anna"));
-
-  restart_third_on(rehearsal[2]);
-  const std::vector<std::string> exported = operators();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(exported, ElementsAre("anna")), "bob");
 }
 
 }  // namespace

@@ -37,6 +37,23 @@ Cluster::Cluster(const ClusterSetup& setup, Chance& chance)
     homes_[member].disk = start(member, std::make_shared<Stored>())->disk;
     past_disks_[member].emplace_back();
   }
+  call_era();
+}
+
+void Cluster::call_era(std::optional<int> absent) {
+  called_ = {.number = called_.value_or(era_).number + 1, .routers = wanted};
+  absent_from_call_ = absent;
+}
+
+void Cluster::tend_era(Process& process) {
+  for (int place = 0; place < kMembers && called_; ++place) {
+    if (called_->routers[place] != node_of(process.member) || process.member == absent_from_call_) continue;
+    process.logic->draw_ticket(called_->number);
+    called_->tickets[place] = process.logic->drawn_ticket().value_or(kNoTicket);
+    if (std::ranges::count(called_->tickets, kNoTicket) == (absent_from_call_ ? 1 : 0))
+      era_ = *std::exchange(called_, std::nullopt);
+  }
+  if (era_.number != 0) process.logic->found(era_);
 }
 
 void Cluster::pass(Duration span, bool show_time_too) {
@@ -57,12 +74,7 @@ ProcessPtr Cluster::start(int member, Disk disk) {
   process->logic.emplace(MemberSetup{.node = node_of(member),
                                      .rate = setup_.rate,
                                      .random = [this] { return chance_.below(UINT64_MAX); },
-                                     .batch_for = batch,
-                                     .has_eras = setup_.routers > kMembers,
-                                     .would_lose =
-                                         [this, member](const ScheduleState& /*state*/) {
-                                           return member < kMembers && has_harmful_file.at(member);
-                                         }},
+                                     .batch_for = batch},
                          *process->disk);
   process->life = process->logic->life();
   if (rolled_back_.contains(process->disk)) misled_processes_.insert(process->life.process);
@@ -77,6 +89,7 @@ void Cluster::kill(const ProcessPtr& process) {
 }
 
 std::vector<Packet> Cluster::poll(Process& process) {
+  if (process.hears_catalogue) tend_era(process);
   const auto [one, other] = peers_of(process.member % kMembers);
   const Timebase timebase{
       .locked = process.clock_locked, .mono_origin = now_, .show_origin = show_time_ + process.clock_error};

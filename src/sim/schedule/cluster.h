@@ -45,6 +45,7 @@ struct Process {
   std::optional<Save> saving;
   std::vector<Pending> inbox;
   Duration host_clock_error{};
+  bool hears_catalogue = true;
   PerMember<Id> wanted{};  ///< As it last learnt them.
   MonoTime wake;
 
@@ -67,7 +68,7 @@ struct ClusterSetup {
   Duration lead = kLeastLead;
   bool clocks_mostly_true = true;
   std::optional<Duration> host_clock_error;  ///< At most. Without it, hosts have no idea of the time.
-  int routers = kMembers;  ///< With more, only an era starts the production, and any router may be a spare.
+  int routers = kMembers;                    ///< Those past the first three have no seat at first.
 };
 
 struct Press {
@@ -88,7 +89,7 @@ struct Traffic {
 
 class Cluster {
  public:
-  /// The routers start on empty disks.
+  /// The routers start on empty disks, and the first era is called for.
   Cluster(const ClusterSetup& setup, Chance& chance);
   Cluster(const Cluster&) = delete;
   Cluster& operator=(const Cluster&) = delete;
@@ -110,6 +111,10 @@ class Cluster {
   std::vector<Packet> poll(Process& process);
   void deliver(const Packet& packet, Process& process);
   void finish_save(Process& process);
+
+  /// An order. As the catalogue does, it has the wanted routers draw tickets, records those once it has them
+  /// all, and then tells each process that hears it.
+  void call_era(std::optional<int> absent = std::nullopt);
 
   /// Makes up a take, and returns its sequence number.
   std::uint64_t press();
@@ -139,12 +144,12 @@ class Cluster {
   /// A line for each process, to go with a failure.
   std::string describe() const;
 
-  PerMember<bool> has_harmful_file{};  ///< Its show file would lose something of any state.
   PerMember<Id> wanted{node_of(0), node_of(1), node_of(2)};  ///< For a process that starts now.
   std::vector<Id> spares;
 
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;
+  void tend_era(Process& process);
   bool is_misled(const Report& report) const;
   void observe(Process& process);
   void release_answers(Process& process);
@@ -154,6 +159,9 @@ class Cluster {
   Chance& chance_;
   Production production_{.delay = 200ms};
   std::vector<Id> routers_;
+  Era era_;
+  std::optional<Era> called_;
+  std::optional<int> absent_from_call_;
   Checker checker_;
   MonoTime now_{1h};
   ShowTime show_time_{1'800'000'000s};

@@ -41,31 +41,11 @@ void FaultInjector::crash(const ProcessPtr& victim, bool restart) {
   if (needed || (restart && (at_home || spare))) cluster_.start(victim->member, victim->disk);
 }
 
-/// It may have run before this one, since, or by clocks that were far ahead, and after any number of
-/// restarts.
-Stored FaultInjector::disk_of_another_show() {
-  if (!other_shows_.empty() && chance_.happens(0.7)) return pick(chance_, other_shows_);
-  const std::uint64_t number =
-      (chance_.happens(0.8) ? pick(chance_, cluster_.processes())->disk->papers.number : 0) + 1 +
-      chance_.below(pick<std::uint64_t>(chance_, {3, 1000}));
-  Ledger ledger{.state = {.rate = cluster_.setup().rate}};
-  ledger.begin({.number = number, .draw = chance_.below(UINT64_MAX)},
-               cluster_.next_due() + pick<FrameNumber>(chance_, {-1'000'000, 0, 1'000'000'000}));
-  ++ledger.next;
-  ++ledger.state.commands;
-  for (int member = 0; member < kMembers; ++member)
-    ledger.state.seats.places[member] = {.node = node_of(member),
-                                         .ticket = Ticket{chance_.below(UINT64_MAX)}};
-  return other_shows_.emplace_back(Stored{{.number = number, .note = ledger.point()}, encode(ledger)});
+void FaultInjector::begin_spell() {
+  for (const ProcessPtr& process : cluster_.processes()) process->hears_catalogue = chance_.happens(0.7);
 }
 
 Disk FaultInjector::spoiled_disk(int member) {
-  // Beside two disks that have never run, it would rightly be taken for the only one left.
-  if (cluster_.checker().answers() > 0 && chance_.happens(0.3)) {
-    const Disk disk = std::make_shared<Stored>(disk_of_another_show());
-    disk->papers.ticket = Ledger::restore(*disk).value().state.seats[member].ticket;
-    return disk;
-  }
   const std::vector<Stored>& past = cluster_.past_disks(member);
   if (chance_.happens(1.0 / 3)) return std::make_shared<Stored>();
   if (chance_.happens(0.5)) return std::make_shared<Stored>(pick(chance_, past));
@@ -92,10 +72,9 @@ void FaultInjector::alarm(Process& victim) {
   if (!victim.logic->joined()) return;
   Generation later = victim.logic->ledger().generation;
   ++later.number;
-  const Report report{
-      .to = node_of(victim.member),
-      .rate = cluster_.setup().rate,
-      .standing = {.life = {1}, .origin = victim.logic->ledger().origin, .generation = later}};
+  const Report report{.to = node_of(victim.member),
+                      .rate = cluster_.setup().rate,
+                      .standing = {.life = {1}, .generation = later}};
   victim.logic->receive(cluster_.now(), node_of((victim.member + 1) % kMembers), report);
 }
 
@@ -160,9 +139,7 @@ void FaultInjector::require_recovery() {
     const std::vector<ProcessPtr> everyone = cluster_.processes();
     for (const ProcessPtr& process : everyone) {
       process->clock_error = process->extra_lead = {};
-      process->clock_locked = true;
-      // Only another show's disk may need an order.
-      if (!other_shows_.empty() && process->logic->doubt() == Doubt::kLaterShow) process->logic->give_order();
+      process->clock_locked = process->hears_catalogue = true;
     }
     if (tick % 4 == 0) Cluster::submit(cluster_.press(), *pick(chance_, everyone));
     for (int round = 0; round < 3; ++round) {

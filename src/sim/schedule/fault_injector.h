@@ -20,7 +20,8 @@ class FaultInjector {
 
   static constexpr int kRouters = kMembers;
 
-  void begin_spell() {}
+  /// Cuts some processes off from the catalogue.
+  void begin_spell();
   void cause(Mishap mishap, const ProcessPtr& victim);
   /// It is restarted anyway if the router or its disk cannot be spared.
   void crash(const ProcessPtr& victim, bool restart);
@@ -41,13 +42,11 @@ class FaultInjector {
   void alarm(Process& victim);
   void start_spoiled(int member, bool is_in_place);
   Disk spoiled_disk(int member);
-  Stored disk_of_another_show();
   bool has_recovered(std::size_t first_fresh_press) const;
 
   Cluster& cluster_;
   Chance& chance_;
   bool restarts_replaced_;
-  std::vector<Stored> other_shows_;
 };
 
 template <class Items>

@@ -5,27 +5,6 @@ namespace framelock::schedule::sim {
 Mover::Mover(Cluster& cluster, Chance& chance, bool restarts_replaced)
     : FaultInjector(cluster, chance, restarts_replaced) {
   for (int member = 0; member < kRouters; ++member) cluster_.spares.push_back(node_of(member));
-  call_era();
-}
-
-void Mover::call_era() { era_ = {.number = era_.number + 1, .routers = cluster_.wanted}; }
-
-void Mover::tend_era(const std::vector<ProcessPtr>& group) {
-  const bool is_recorded = std::ranges::count(era_.tickets, kNoTicket) == 0;
-  for (const ProcessPtr& process : group) {
-    const auto place = std::ranges::find(era_.routers, node_of(process->member)) - era_.routers.begin();
-    if (is_recorded) {
-      process->logic->found(era_);
-    } else if (place < kMembers) {
-      process->logic->draw_ticket(era_.number);
-      era_.tickets.at(place) = process->logic->drawn_ticket().value_or(kNoTicket);
-    }
-  }
-}
-
-void Mover::converse(const std::vector<ProcessPtr>& group) {
-  tend_era(group);
-  FaultInjector::converse(group);
 }
 
 void Mover::begin_spell() {
@@ -33,10 +12,9 @@ void Mover::begin_spell() {
     std::vector<Id> routers = cluster_.spares;
     for (Id& wanted : cluster_.wanted) std::erase(routers, wanted = pick(chance_, routers));
   }
+  FaultInjector::begin_spell();
   for (const ProcessPtr& process : cluster_.processes()) {
-    if (chance_.happens(0.3)) continue;
-    process->wanted = cluster_.wanted;
-    tend_era({process});
+    if (process->hears_catalogue) process->wanted = cluster_.wanted;
   }
 }
 
@@ -84,14 +62,14 @@ bool Mover::run_until_seated(Duration most, std::optional<Id> absent) {
 void Mover::require_recovery() {
   for (const ProcessPtr& process : cluster_.processes()) {
     process->clock_error = process->extra_lead = {};
-    process->clock_locked = true;
+    process->clock_locked = process->hears_catalogue = true;
     process->wanted = cluster_.wanted;
   }
   bool is_seated = run_until_seated(20s, std::nullopt);
   if (!is_seated && has_lost_a_disk_) {
     for (const ProcessPtr& process : std::vector(cluster_.processes())) restart(process, process->disk);
     cluster_.checker().forgive_losses();
-    call_era();
+    cluster_.call_era();
     is_seated = run_until_seated(20s, std::nullopt);
   }
   if (!is_seated)

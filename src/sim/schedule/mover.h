@@ -4,7 +4,7 @@
 
 namespace framelock::schedule::sim {
 
-/// Plays the catalogue to five routers: it calls eras, and changes which three are wanted. Any number of
+/// Changes which three of five routers are wanted. Any number of
 /// disks may be emptied, since that can cost an order but no answer.
 class Mover : public FaultInjector {
  public:
@@ -14,19 +14,14 @@ class Mover : public FaultInjector {
 
   void begin_spell();
   void cause(Mishap mishap, const ProcessPtr& victim);
-  void converse(const std::vector<ProcessPtr>& group);
   /// Ends all faults. The seats must then come to the wanted routers, and a spare must take a dead one's.
   void require_recovery();
 
  private:
   void restart(const ProcessPtr& victim, Disk disk);
-  void call_era();
-  /// Takes the tickets that have been drawn, and tells the routers of the era once it has all three.
-  void tend_era(const std::vector<ProcessPtr>& group);
   /// Three routers vote, none of them `absent`, and a new command has been answered.
   bool run_until_seated(Duration most, std::optional<Id> absent);
 
-  Era era_;
   bool has_lost_a_disk_ = false;
   double change_of_routers_ = pick(chance_, {0.0, 0.05, 0.2});
 };

@@ -47,7 +47,7 @@ class Storm {
 
   RunCounts run() {
     // Most of what can go wrong needs a generation to go wrong in.
-    for (int round = pick(chance_, {0, 12, 12, 12}); round > 0; --round)
+    for (int round = pick(chance_, {0, 14, 14, 14}); round > 0; --round)
       injector_.converse(std::vector(cluster_.processes()));
     int calm_steps = 0;
     for (int step = 0; step < kSteps; ++step) {

@@ -47,6 +47,10 @@ constexpr std::array kStories = {
     "ABC ABC+ =A AC# <A !B !C CB? !B AB AB AB AB+",
     // The same, if the word is only of a generation that it has forgotten.
     "ABC ABC+ =A !A !C AC AC AC+ <A !B !C CB? AB AB AB AB+",
+    // A disk is put back to when it had only drawn its ticket, and meets one that never saw the era run.
+    "ABC =A AC+ <A !B AB AB AB AB+",
+    // A disk is lost after the era has recorded its ticket, and before the era has run.
+    "ABC 0A -a !B !C ABC ABC+",
 };
 
 constexpr int kLeapTicks = 40;
