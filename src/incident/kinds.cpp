@@ -129,6 +129,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Check that all three routers run one version, and test that machine's memory."},
     {"schedule_forked", kSchedule, kProduct, kAtRisk, "The schedule of {} lacks acknowledged commands",
      "That router's log names the bookings and locks that it held. Check each output, and make them again."},
+    {"store_cloned", kSetup, kSubject, kAtRisk, "Two machines have run as {} on clones of one disk",
+     "Keep the one that has exited off, or empty its store before it starts again."},
     {"schedule_stalled", kSchedule, kProduct, kAtRisk, "The schedule of {} stalls",
      "Check the network and the load of its routers. It needs two of the three."},
     {"schedule_not_joined", kSchedule, kProduct, kAtRisk, "A router has not joined {}",

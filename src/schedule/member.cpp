@@ -41,6 +41,10 @@ void Member::receive(MonoTime now, Id from, const Report& report) {
     ++counters_.bad_reports;
     return;
   }
+  if (report.has_met_its_clone) {
+    clones_[from] = now;
+    return;
+  }
   const Standing& theirs = report.standing;
   take_note(theirs);
   if (report.seats) check_seats(theirs.generation, *report.seats);
@@ -137,7 +141,7 @@ void Member::note_progress() {
 
 Effects Member::poll(MonoTime now, const Conditions& conditions) {
   Effects effects;
-  if (replaced_ || stopped_) return effects;
+  if (replaced_ || stopped_) return last_words(now);
   callers_.expire(now, silence());
   if (is_in_generation_ && must_leave(now)) {
     ++counters_.freezes;
@@ -149,7 +153,7 @@ Effects Member::poll(MonoTime now, const Conditions& conditions) {
     closing_.reset();
     nomination_ = nomination(now, conditions);
     if (!awaits_founders_disks()) effects.wake = vote(now, conditions);
-    if (replaced_ || stopped_) return {};
+    if (replaced_ || stopped_) return last_words(now);
     in_dispute_ = finds_dispute(now);
     note_progress();
     if (!is_seated()) {

@@ -74,6 +74,8 @@ class Member {
   bool trusted() const { return joined() && !in_dispute_ && !cross_check_.is_outvoted(); }
   /// Another process with this router's name has taken its seat, and this one must exit.
   bool replaced() const { return replaced_; }
+  /// The routers of which two processes have held one ticket at once, and when it last heard so.
+  const std::map<Id, MonoTime>& clones() const { return clones_; }
   /// Nothing starts until an engineer says so, or the third router comes.
   bool needs_order() const { return doubt() != Doubt::kNone; }
   Doubt doubt() const;
@@ -167,6 +169,7 @@ class Member {
 
   // member_reports.cpp
   void send_reports(MonoTime now, const Conditions& conditions, Effects& effects);
+  Effects last_words(MonoTime now) const;
   std::optional<Report> report_to(Id router, MonoTime now, const Standing& mine);
   const Ledger* ledger_for(const Caller& caller) const;
   bool needs_catching_up(int peer, MonoTime now) const;
@@ -188,7 +191,9 @@ class Member {
   PerMember<Hop> links_{};
   MonoTime troubled_at_ = MonoTime::min();
   MemberCounters counters_;
+  std::map<Id, MonoTime> clones_;
   bool replaced_ = false;
+  bool has_met_its_clone_ = false;
   bool stopped_ = false;
 
   // Only while starting.

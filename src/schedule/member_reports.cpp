@@ -49,6 +49,21 @@ void Member::send_reports(MonoTime now, const Conditions& conditions, Effects& e
   }
 }
 
+/// To the stayers a clone looks like a quick restart. Only the process that loses the seat can tell them.
+Effects Member::last_words(MonoTime now) const {
+  Effects effects;
+  if (!has_met_its_clone_) return effects;
+  for (const Id router : seats().routers()) {
+    if (router == Id{} || router == setup_.node) continue;
+    effects.reports.push_back({.production = setup_.production,
+                               .to = router,
+                               .rate = setup_.rate,
+                               .standing = standing(now),
+                               .has_met_its_clone = true});
+  }
+  return effects;
+}
+
 std::optional<int> Member::peer_at(Id router) const {
   for (const int peer : peers_of(self_)) {
     if (joined() && peers_[peer].node == router) return peer;

@@ -119,8 +119,10 @@ void Member::check_seats(const Generation& generation, const Seats& theirs) {
   const std::optional<int> place = theirs.place_of(setup_.node);
   if (!place) return;
   const Seat& seat = theirs[*place];
-  replaced_ |=
-      seat.life != kNoLife && seat.life.process != life_.process && (is_later || seat.first > first_);
+  if (seat.life == kNoLife || seat.life.process == life_.process || (!is_later && seat.first <= first_))
+    return;
+  replaced_ = true;
+  has_met_its_clone_ = seat.ticket == papers_.ticket;
 }
 
 bool Member::must_leave(MonoTime now) {

@@ -100,6 +100,9 @@ struct Report {
   bool wants_ledger = false;
   std::optional<Seats> seats;  ///< If the sender is in a generation.
 
+  /// The sender's last word: another process has taken its seat, with the very ticket that it holds.
+  bool has_met_its_clone = false;
+
   /// Whether every number is in range.
   bool is_valid() const;
 };

@@ -112,6 +112,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
     if (std::ranges::count(production_->routers, report.to) > 0)
       node_.send(now, report.to, Topic::kSchedule, report);
   }
+  turns_replaced_ += member_.replaced() ? 1 : 0;
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
@@ -271,6 +272,14 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "This router held acknowledged commands that the running schedule lacks, as after a start on "
         "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
         "against its log.");
+  }
+  for (const auto& [router, heard] : member_.clones()) {
+    if (now >= heard + kMendedAlarmLasts || !node_.show().nodes.contains(router)) continue;
+    status.alarm(
+        "store_cloned", node_.show().name_of(router),
+        "Two machines have run as this router on clones of one disk, and one has exited. Keep it off, "
+        "since a partition could give " +
+            name + " two schedules.");
   }
   if (member_.found_damage() && now < began_ + kMendedAlarmLasts) {
     status.alarm(

@@ -47,7 +47,8 @@ class ProductionMember {
   void add_status(MonoTime now, Status& status) const;
 
   bool has_commands() const { return !commands_.empty(); }
-  bool replaced() const { return member_.replaced(); }
+  /// It stays for one more turn, so that its last words leave.
+  bool replaced() const { return turns_replaced_ > 1; }
   const CutList& cut_list() const { return cut_list_; }
 
  private:
@@ -85,7 +86,8 @@ class ProductionMember {
   schedule::Hops usual_hops_{};
 
   schedule::PerMember<schedule::Hop> links_;
-  MonoTime now_;                                      ///< Of the poll that is under way.
+  MonoTime now_;  ///< Of the poll that is under way.
+  int turns_replaced_ = 0;
   std::size_t slot_bytes_ = 0;                        ///< Likewise.
   FrameNumber settings_offered_ = schedule::kNoTick;  ///< The last tick in which it put a lead or holders.
   Duration lead_peak_{};                              ///< The longest lead wanted since the last review.

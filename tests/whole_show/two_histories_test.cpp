@@ -1,0 +1,61 @@
+// What routers say of the two faults that can give a production two histories.
+#include "schedule/ledger.h"
+#include "whole_show/changes.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(TwoHistories, BothStayersNameARouterThatRanOnACloneAndNoOther) {
+  for (const std::string event : {R"(do = "twin", disk = "kept")", R"(do = "twin", disk = "empty")", ""}) {
+    SCOPED_TRACE(event);
+    Studio studio(event.empty() ? "" : R"({ at_s = 1, for_s = 9, node = "a/r1", )" + event + " }");
+    if (event.empty()) {
+      stop(studio, {"a/r1"});
+      start(studio, {"a/r1"});
+    }
+    studio.world.run_for(8s);
+    for (const char* stayer : {"a/r2", "a/r3"})
+      EXPECT_EQ(alarms(studio, stayer, "store_cloned").empty(), !event.ends_with(R"("kept")")) << stayer;
+  }
+}
+
+TEST(TwoHistories, ARouterThatAloneHeldABookingSaysSoAndKeepsItsCopy) {
+  Studio studio;
+  Disk& first = studio.cluster.disk(id_of("a/r1"));
+  stop(studio, {"a/r2"});
+  const Disk::Contents snapshot = first.contents;
+  const FrameNumber booking = book(studio, to(3));
+  studio.world.run_for(2s);
+  stop(studio, {"a/r1", "a/r3"});
+  first.contents = snapshot;
+  start(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(10s);
+  ASSERT_TRUE(studio.view().live);
+  ASSERT_FALSE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
+
+  start(studio, {"a/r3"});
+  studio.world.run_for(4s);
+  EXPECT_THAT(alarms(studio, "a/r3", "schedule_forked"), HasSubstr("acknowledged commands"));
+  EXPECT_EQ(alarms(studio, "a/r3", "schedule_not_joined") + alarms(studio, "a/r1", "schedule_forked"), "");
+  restart(studio, {"a/r3"});
+  const Buffer copy = studio.cluster.disk(id_of("a/r3")).get("other-history/home").value();
+  EXPECT_TRUE(schedule::Ledger::read(copy).value().state.outputs.at(kOutput).cuts.contains(booking));
+}
+
+TEST(TwoHistories, ARouterThatOnlyMissedAStartSaysNothing) {
+  Studio studio;
+  book(studio, to(3));
+  studio.world.run_for(2s);
+  stop(studio, kRouters);
+  start(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(10s);
+  ASSERT_TRUE(studio.view().live);
+  start(studio, {"a/r3"});
+  studio.world.run_for(4s);
+  EXPECT_EQ(alarms(studio, "a/r3", "schedule_not_joined") + alarms(studio, "a/r3", "schedule_forked"), "");
+}
+
+}  // namespace
+}  // namespace framelock::sim
