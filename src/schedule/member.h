@@ -9,6 +9,7 @@
 #include "schedule/horizons.h"
 #include "schedule/nomination.h"
 #include "schedule/peer.h"
+#include "schedule/settling_lead.h"
 #include "schedule/slots.h"
 
 namespace framelock::schedule {
@@ -155,11 +156,6 @@ class Member {
   std::optional<Claim> next_claim(MonoTime now) const;
 
   // member_votes.cpp
-  struct SettlingLead {
-    Duration settled{};
-    Duration last{};
-    MonoTime settles = kNever;
-  };
   MonoTime vote(MonoTime now, const Conditions& conditions);
   Conditions lenient_conditions(MonoTime now, Conditions conditions, SettlingLead& lead) const;
   void close(MonoTime now, FrameNumber closing, const Conditions& conditions);

@@ -34,13 +34,9 @@ MonoTime Member::vote(MonoTime now, const Conditions& conditions) {
 }
 
 /// When the lead rises, many slots close at once, but only as each owner commits the change. Until they have
-/// had time to be decided, lateness is judged by the old lead. Each rise starts that time afresh.
+/// had time to be decided, lateness is judged by the old lead.
 Conditions Member::lenient_conditions(MonoTime now, Conditions conditions, SettlingLead& lead) const {
-  if (conditions.lead > std::exchange(lead.last, conditions.lead))
-    lead.settles = now + 2 * (decision_time(hops_.allowed()) + kLeadMargin);
-  if (conditions.lead <= lead.settled || lead.settled == 0ns || now > lead.settles)
-    lead.settled = conditions.lead;
-  conditions.lead = lead.settled;
+  conditions.lead = lead.follow(now, conditions.lead, 2 * (decision_time(hops_.allowed()) + kLeadMargin));
   return conditions;
 }
 
@@ -95,7 +91,10 @@ MonoTime Member::give_up(int owner, MonoTime now, const Conditions& conditions) 
   const FrameNumber overdue = std::min(late, horizons_.at(now - wait));
   // An owner that is silent, or has no vote yet, has no batch coming, and is not waited for.
   const FrameNumber absent = std::min(*closing_, votes_from(owner, now) - 1);
-  slots_.give_up(owner, useful.up_to(hops_.is_slow(owner) ? absent : std::max(overdue, absent)));
+  // A hop is measured as slow for a while after it has recovered, but each report shows who keeps pace.
+  const FrameNumber usual_lag = conditions.rate.frames_in(hops_.waits()[owner] + kGiveUpAfter);
+  const bool is_third_slow = hops_.is_slow(owner) && peers_[third].next < ledger_.next - usual_lag;
+  slots_.give_up(owner, useful.up_to(is_third_slow ? absent : std::max(overdue, absent)));
   return conditions.closes(std::max(late + 1, std::min(ledger_.next, *closing_ + 1))) + wait;
 }
 

@@ -18,6 +18,22 @@ class MemberTest : public MemberRig {
                          .place = static_cast<std::uint8_t>(member),
                          .first = seat.first}};
   }
+
+  bool gives_up_within(Duration span) {
+    bool gave_up = false;
+    for (; span > 0ns; span -= 2ms) {
+      cluster.pass(2ms);
+      for (const ProcessPtr& sender : cluster.processes()) {
+        for (const Packet& packet : cluster.poll(*sender)) {
+          const Report report = decode<Report>(packet.bytes).value();
+          gave_up |= std::ranges::any_of(
+              report.logs[1], [](const StanceRun& run) { return run.stance.promised >= kGiveUpBallot; });
+          cluster.deliver(packet, *process(packet.to));
+        }
+      }
+    }
+    return gave_up;
+  }
 };
 
 TEST_F(MemberTest, AQuietProductionSendsOneSmallReportATickAndSavesANoteASecond) {
@@ -157,27 +173,21 @@ TEST_F(MemberTest, AHungDiskHoldsUpOnlyARouterThatMayHaveReplacedAnother) {
 
 // Its peers close those slots only once they too have committed the new lead.
 TEST_F(MemberTest, EachRiseOfTheLeadGetsItsOwnTimeToSettle) {
-  const auto gives_up_within = [&](Duration span) {
-    bool gave_up = false;
-    for (; span > 0ns; span -= 2ms) {
-      cluster.pass(2ms);
-      for (const ProcessPtr& sender : cluster.processes()) {
-        for (const Packet& packet : cluster.poll(*sender)) {
-          const Report report = decode<Report>(packet.bytes).value();
-          gave_up |= std::ranges::any_of(
-              report.logs[1], [](const StanceRun& run) { return run.stance.promised >= kGiveUpBallot; });
-          cluster.deliver(packet, *process(packet.to));
-        }
-      }
-    }
-    return gave_up;
-  };
   const Duration settling = 2 * kLeadMargin;
   process(0)->extra_lead = 1ms;
   EXPECT_FALSE(gives_up_within(settling - 4ms));
   process(0)->extra_lead = 200ms;
   EXPECT_FALSE(gives_up_within(settling - 4ms));
   EXPECT_TRUE(gives_up_within(settling));
+}
+
+// A peer that saw the second rise a moment later has settled on the first, and is about to contest those
+// slots.
+TEST_F(MemberTest, ALaterRiseOfTheLeadPutsOffNoEarlierOne) {
+  process(0)->extra_lead = 200ms;
+  EXPECT_FALSE(gives_up_within(2 * kLeadMargin - 4ms));
+  process(0)->extra_lead = 201ms;
+  EXPECT_TRUE(gives_up_within(10ms));
 }
 
 TEST_F(MemberTest, AnAnswerWaitsForASecondDisk) {

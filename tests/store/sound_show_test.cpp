@@ -14,10 +14,13 @@
 #include "desk/api/as_run_text.h"
 #include "desk/api/json_text.h"
 #include "io/store.h"
+#include "migration/as_run.h"
+#include "migration/format4/layout.h"
 #include "schedule/fallback.h"
 #include "schedule/ledger.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
+#include "wire/packed.h"
 
 namespace framelock::schedule {
 namespace {
@@ -132,6 +135,28 @@ TEST(Migration, CutsThatWaitedForRoomInTheLogStillWait) {
   rows.insert(rows.end(), waiting.begin(), waiting.end());
   EXPECT_EQ(json::parse(as_run_json(rows, ""))["cuts"],
             json::parse(std::ifstream(fixture / "as-told.json"))["cuts"]);
+}
+
+TEST(Migration, ALogThatWasHeldBackAsAnotherShowsIsKeptApart) {
+  const Scratch scratch;
+  std::filesystem::copy(SOURCE_DIR "/tests/store/fixtures/parked-cuts-d0140889", scratch.path(),
+                        std::filesystem::copy_options::recursive);
+  const Id key = migration::held_back_key();
+  const std::array records{pack(std::pair(format4::Roster{}, format4::Custody::kKept)), Buffer{1}};
+  for (std::int64_t position = 0; const Buffer& bytes : records) {
+    Database database(scratch.path() / "schedule.db");
+    database.prepare("REPLACE INTO records VALUES (?, ?, ?, ?)")
+        .with(static_cast<std::uint32_t>(key), position, record_checksum(key, position, bytes), Bytes(bytes))
+        .step();
+    ++position;
+  }
+  for (int starts = 0; starts < 2; ++starts) {
+    const SqliteStore store(scratch.path(), real_platform(), show_at({50, 1}));
+    EXPECT_TRUE(waiting_rows(store).empty());
+    EXPECT_FALSE(store.names("other-show/").empty());
+  }
+  EXPECT_TRUE(AsRunFolder(scratch.path() / "as-run").read({}).entries.empty());
+  EXPECT_EQ(AsRunFolder(scratch.path() / "as-run.other-show").read({}).entries.size(), 6);
 }
 
 TEST(Migration, AShowAtANewRateGetsTheScheduleThatRanLast) {

@@ -83,26 +83,39 @@ TEST(SlowRouter, ThatIsQuickAgainStandsInForADeadOneBeforeItIsMeasuredSo) {
     expect_slow_paris_to_pass(seed, R"({ at_s = 7.1, do = "kill", node = "oslo" })");
 }
 
-TEST(SlowRouter, IsTrustedAgainATenthOfASecondAfterItRecovers) {
+/// london/r1 is 400 ms slower from 1 s to 3 s.
+void expect_death_after_slowness_to_pass(const char* slack, double dies_at, const char* dead,
+                                         std::uint64_t seed = 1) {
   spdlog::set_level(spdlog::level::off);
+  const std::string text = fmt::format(R"(
+      duration_s = 5.5
+      video = {{ mbps = 0.1 }}
+      venue = [{{ name = "v1", cameras = 4 }}]
+      hub = [{{ name = "london" }}]
+      production = [{{ name = "home", outputs = 2, survive = "router"{} }}]
+      network = {{ delay_ms = [20, 60] }}
+      operators = {{ count = 2, per_minute = 240, remote_share = 0 }}
+      event = [{{ at_s = 1, for_s = 2, do = "delay", node = "london/r1", extra_ms = 400 }},
+               {{ at_s = {}, for_s = 1, do = "kill", node = "{}" }}])",
+                                       slack, dies_at, dead);
+  const Outcome outcome = play(drill::parse_drill(text, "slow", {.seed = seed}));
+  EXPECT_TRUE(outcome.passed()) << dead << " at " << dies_at << slack << ", seed " << seed << "\n"
+                                << outcome.to_string();
+}
+
+TEST(SlowRouter, IsTrustedAgainATenthOfASecondAfterItRecovers) {
   for (const char* slack : {"", ", slack_ms = 0"}) {
     for (const double dies_at : {3.1, 3.5, 4.2}) {
-      for (const char* dead : {"london/r2", "london/r3"}) {
-        const Outcome outcome = play(drill::parse_drill(fmt::format(R"(
-          duration_s = 5.5
-          video = {{ mbps = 0.1 }}
-          venue = [{{ name = "v1", cameras = 4 }}]
-          hub = [{{ name = "london" }}]
-          production = [{{ name = "home", outputs = 2, survive = "router"{} }}]
-          network = {{ delay_ms = [20, 60] }}
-          operators = {{ count = 2, per_minute = 240, remote_share = 0 }}
-          event = [{{ at_s = 1, for_s = 2, do = "delay", node = "london/r1", extra_ms = 400 }},
-                   {{ at_s = {}, for_s = 1, do = "kill", node = "{}" }}])",
-                                                                    slack, dies_at, dead)));
-        EXPECT_TRUE(outcome.passed()) << dead << " at " << dies_at << slack << "\n" << outcome.to_string();
-      }
+      for (const char* dead : {"london/r2", "london/r3"})
+        expect_death_after_slowness_to_pass(slack, dies_at, dead);
     }
   }
+}
+
+// In about one seed in four, the probes have yet to show the recovery when the other router dies.
+TEST(SlowRouter, IsTrustedAgainByItsReportsBeforeItsProbes) {
+  for (std::uint64_t seed = 2; seed <= 16; ++seed)
+    expect_death_after_slowness_to_pass(", slack_ms = 0", 3.1, "london/r2", seed);
 }
 
 TEST(HubReturns, WithEveryTakeOfItsOperatorInOrder) {
