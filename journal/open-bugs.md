@@ -8,8 +8,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A disk put back to when its partner dropped out | `Starts.KnownBug*` |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
-| A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost. `SpareDisk.KnownBug*` |
+| A rehearsal's store at the upgrade | `KnownBug.ARehearsalThatBegan*`. `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost |
 | An earlier file wakes its own schedule, or begins afresh | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
@@ -19,7 +18,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
-| A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
 
 | commands and reloads | test |
 | --- | --- |

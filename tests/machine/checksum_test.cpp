@@ -82,7 +82,7 @@ TEST(Checksum, FindsDamageToTheFullestPastWithinASecond) {
 
 TEST(Checksum, ReadsCountedRowsAPartAtATime) {
   Machine busy = after_ticks(700, 3);
-  number_rows(busy.state, busy.tick);
+  begin_volume(busy.state, VolumeId{1}, busy.tick, busy.state.rate.capture(busy.tick));
   ASSERT_GT(busy.state.log.recent.size(), 3 * kSweptInATick);
   const int ticks = ticks_to_find(busy, [](ScheduleState& state) { state.log.recent.back().file ^= 1; });
   EXPECT_GT(ticks, 1);

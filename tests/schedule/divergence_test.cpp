@@ -19,18 +19,22 @@ constexpr Hop kLink{0ms, true};
 class Divergence : public testing::Test {
  protected:
   Divergence() {
-    for (int member = 0; member < kMembers; ++member) start(member);
+    const Era era{1, production.routers, {Ticket{101}, Ticket{102}, Ticket{103}}};
+    for (int member = 0; member < kMembers; ++member) {
+      start(member, {{.drawn = {era.number, era.tickets[member]}}});
+      members[member]->found(era);
+    }
     run(1s);
   }
 
-  void start(int member) {
+  void start(int member, const Stored& disk = {}) {
     const auto batch_for = [this, member](FrameNumber /*tick*/) {
       return member == owner() ? std::exchange(next_batch, {}) : CommandBatch{};
     };
     members[member].emplace(
         MemberSetup{
             .node = production.routers[member], .random = [this] { return ++draws; }, .batch_for = batch_for},
-        Stored{});
+        disk);
   }
 
   void take() {
