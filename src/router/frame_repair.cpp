@@ -99,11 +99,18 @@ ShowTime FrameRepair::look_at(ShowTime now, std::size_t index, Effects& effects)
     next = std::min(next, again);
     if (frame == first && again == ShowTime::max()) ++first;
     // Of the frames that are still on their way, the first that is not whole sets the wake-up.
-    if (again != ShowTime::max() &&
-        FrameTimeline(rate_, frame, need.frames.delay).repair(need.usual_arrival) > now)
-      break;
+    if (again != ShowTime::max() && start_of_repair(need, frame) > now) break;
   }
   return next;
+}
+
+/// A way is measured as too slow for a while after it has recovered. A later frame that comes in time shows
+/// that, and the frames that it has passed are not waited for.
+ShowTime FrameRepair::start_of_repair(const Need& need, FrameNumber frame) {
+  const bool has_recovered = need.usual_arrival > need.frames.delay &&
+                             frames_.has_any_begun(need.frames.flow, frame + 1, window_.last);
+  return FrameTimeline(rate_, frame, need.frames.delay)
+      .repair(has_recovered ? rate_.period() : need.usual_arrival);
 }
 
 ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, Effects& effects) {
@@ -112,8 +119,8 @@ ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, 
   Progress& progress = progress_[{frame, flow, need.frames.delay}];
   if (progress.done) return ShowTime::max();
   const FrameTimeline timeline(rate_, frame, need.frames.delay);
-  const ShowTime start = timeline.repair(need.usual_arrival);
-  progress.from_start = progress.from_start || now < start;
+  const ShowTime start = start_of_repair(need, frame);
+  progress.from_start = progress.from_start || now < timeline.repair(need.usual_arrival);
   FrameSlot* slot = merger_.find(flow, frame);
   const bool is_open = slot != nullptr && !slot->closed;
   const bool is_carried = need.frames.priority == Priority::kCarried;

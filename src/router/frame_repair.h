@@ -51,6 +51,7 @@ class FrameRepair {
   void look_at_all();
   /// Returns when to look at this need again.
   ShowTime look_at(ShowTime now, std::size_t index, Effects& effects);
+  ShowTime start_of_repair(const Need& need, FrameNumber frame);
   /// Returns when to look at this frame again.
   ShowTime repair(ShowTime now, const Need& need, FrameNumber frame, Effects& effects);
   /// How a frame that is done with arrived, if that is known.
