@@ -34,7 +34,7 @@ std::vector<Due> due_between(const ScheduleState& state, ShowTime since, FrameNu
     for (auto cut = output.cuts.lower_bound(from); cut != output.cuts.end() && cut->first < tick; ++cut)
       due.push_back({cut->first, false, id});
     const LoggedOutput* logged = lookup(state.log.outputs, id);
-    if (logged != nullptr && logged->notice && logged->notice->frame < tick)
+    if (logged != nullptr && logged->notice && logged->notice->frame >= from && logged->notice->frame < tick)
       due.push_back({logged->notice->frame, true, id});
   }
   std::ranges::sort(due);

@@ -87,6 +87,13 @@ TEST_F(LogNumbersTest, ANewGenerationNeverUsesANumberThatALostTickMayHaveUsed) {
   EXPECT_EQ(state.log.volumes.back().previous, VolumeId{1});
 }
 
+TEST_F(LogNumbersTest, AFollowerCountsANoticeOnce) {
+  begin(2, kFirst + 100, kFirst + 200);
+  LogFollower follower;
+  EXPECT_EQ(follower.follow(state, kFirst + 200).rows.size(), 2);
+  EXPECT_THAT(follower.follow(state, kFirst + 201).rows, IsEmpty());
+}
+
 TEST_F(LogNumbersTest, AGenerationThatCommitsNothingHandsItsDoubtOn) {
   begin(2, kFirst + 100, kFirst + 200);
   begin(3, kFirst + 200, kFirst + 300);
