@@ -9,9 +9,16 @@ constexpr Duration kRemembered = 1s;
 
 void Callers::hear(MonoTime now, Id from, const Report& report) {
   Caller& caller = callers_[{from, report.standing.life.process}];
-  if (report.serial < caller.serial) return;
   const bool is_as_before = caller.standing.life == report.standing.life &&
                             caller.is_starting() == report.standing.starting.has_value();
+  if (report.serial < caller.serial) {
+    // A ledger is long, so on a lossy link later reports overtake it.
+    if (is_as_before && !report.ledger.empty()) {
+      std::optional<Ledger> late = Ledger::read(report.ledger);
+      if (late && (!caller.ledger || caller.ledger->point() < late->point())) caller.ledger = std::move(late);
+    }
+    return;
+  }
   std::optional<Ledger> ledger = is_as_before ? std::move(caller.ledger) : std::nullopt;
   if (!report.ledger.empty()) ledger = Ledger::read(report.ledger);
   caller = {from, report.standing,  report.serial, report.heard, report.wants_ledger, report.seats,

@@ -88,6 +88,34 @@ TEST_F(MemberTest, ANewcomerAirsAtOnceAndVotesPastTheHorizon) {
   EXPECT_TRUE(logic(2).votes());
 }
 
+// A long message that has lost a packet comes after the short ones that followed it.
+TEST_F(MemberTest, ALedgerCountsThoughLaterReportsHaveOvertakenIt) {
+  const auto run_with_late_ledgers = [&] {
+    std::deque<std::pair<MonoTime, Packet>> late;
+    for (int turns = 0; turns < 500; ++turns) {
+      cluster.pass(2ms);
+      for (; !late.empty() && late.front().first <= cluster.now(); late.pop_front())
+        cluster.deliver(late.front().second, *process(late.front().second.to));
+      for (const ProcessPtr& sender : cluster.processes()) {
+        cluster.finish_save(*sender);
+        for (const Packet& packet : cluster.poll(*sender)) {
+          if (decode<Report>(packet.bytes).value().ledger.empty()) {
+            cluster.deliver(packet, *process(packet.to));
+          } else {
+            late.emplace_back(cluster.now() + 50ms, packet);
+          }
+        }
+      }
+    }
+  };
+  restart(0);
+  run_with_late_ledgers();
+  EXPECT_TRUE(logic(0).votes());
+  cut_power();
+  run_with_late_ledgers();
+  EXPECT_TRUE(logic(0).votes());
+}
+
 TEST_F(MemberTest, TwoEmptyDisksBesideAUsedOneWaitForAnOrder) {
   const std::uint64_t take = press();
   run(100ms);
