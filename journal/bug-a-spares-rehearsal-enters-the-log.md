@@ -24,3 +24,5 @@ A spare whose rehearsal had other productions, or that is in no production as it
 
 **A bug of this mend,** found by the test of reloads: a true backup from before the first take has no last cut by which to be released. Exports stay whole, so the mend stays.
 The [numbered log](numbered-log.md) mended it, since routers know a volume that has no rows too.
+
+Show ids have since replaced all of this: no link opens to a node on another show's store.

@@ -48,6 +48,20 @@ Only the choices marked as measured were. The others were settled by a case that
 - **That a day could skip a row whose number it has.** A row that moves within one hour would be skipped in its new place and deleted in the old. It goes by place.
 - **That two more columns were free.** A row took 51 bytes where a test allows under 50. Its marks now share a column with its cause.
 
+## A cut is its own row
+
+At first each tick with a command copied the cuts that had aired into a list of rows, which stayed for 3 s. At 400 takes a second that is 1,200 rows, which every tick hashed and every snapshot carried.
+A burst of 4,000 takes wrote 526 bytes for each, where a test allows under 500.
+
+| option | outcome |
+| --- | --- |
+| Let a tick's rows share their volume, rate and first number, and hash a part in each tick | Not built. Every cut would still be in the state twice. |
+| **Count a cut only when it is about to be forgotten or reshaped** | The state already keeps 5 s of cuts, and one that has aired never changes. So the list is empty, but for 3 s after a version or a start, and then it is hashed a part at a time. A router counts on from its own place. |
+
+**A mistake.** A notice is cleared only when the state counts it, so a router that counted on from its own place gave it a new number in every tick. No unit test followed past a notice. Over 20 tests of whole shows failed.
+
+`StrangeDisk` went when stores got show ids. A log that a release was holding back is moved aside at the upgrade, since the store then takes this show's id.
+
 ## What is left
 
 - A cut that airs while every disk hangs is lost with the power. The restart's notice gives the span. A booking in that span is marked as off air, though it may have aired.
@@ -72,9 +86,6 @@ again after each disk was replaced in turn. One router's store from such a run i
 
 A test of the API found a real weakening. Routers pass on how far a volume has come, so another production's routers vouched for one whose own three had stopped under 2 s before.
 One of its own must now answer.
-
-The rows that stay in the state make snapshots larger: a burst of 4,000 takes writes 526 bytes for each, where a test allows under 500. Each row repeats its volume, rate, file and
-tick, which a group of rows could share. That is not done.
 
 Tests whose promise changed:
 

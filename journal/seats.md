@@ -36,7 +36,8 @@ A survivor now leaves only for a start that can be made: its partner holds a tic
 | Two clocks: the later | The later, if within 2 s | One clock a day fast would have begun the generation a day ahead. |
 | Wait 1 s for the third | 2 s, or 6 s if it is heard | Argued only: a start on three needs no vouching, so it is worth a little more. |
 | Tickets of a first start count at once | Only once it has run, and nobody votes until all have saved it | Two first starts that were cut short could otherwise each leave two holders. |
-| Two lives that claim one ticket raise an alarm | The one that loses the seat exits, and says why | The stayers cannot tell a clone from a quick restart. The loser can, but is gone. |
+| Two lives that claim one ticket raise an alarm | The one that loses the seat tells the stayers, and exits a turn later | The stayers cannot tell a clone from a quick restart: in one hub the loser falls silent within two ticks of the request. At first it only exited. |
+| All of an era's tickets found it | All its routers promise, and two hold their tickets | A disk that was lost between drawing and founding cost an order, which a first start never did before. The mutant is `an-era-needs-every-ticket`. |
 
 ## What the simulator found
 
@@ -61,3 +62,21 @@ Two rules have a unit test in `seats_test.cpp` and no mutant. 300 runs of `moves
 `SlowRouter.IsTrustedAgain*` began to fail, and the horizon was suspected: a router that is 400 ms behind has little room to vote. But its drill, with `slack_ms = 0` and the death at 3.1 s,
 fails 22 of seeds 1 to 100 on `d0140889`, and 24 with seats. The test had passed by its seed, and it is likely that new random draws moved that. Seed 266 of `SlowRouter.CostsNoFrameWhenTheLead*` also fails, with the same seven repeats
 when the horizon is 5 s, so that is not its cause either. It is not traced. Seeds 1 to 81 of that drill pass.
+Both have since been [traced and mended](bug-slow-router-three-causes.md).
+
+## What was deleted
+
+Custody, origins, seven of the ten doubts, and the right of three routers to issue their own tickets. No router had used them since eras, but the schedule's simulator started that way, so its storms tested a path that no node took.
+It now starts by an era, and cuts processes off from the catalogue at random. It no longer draws another show's disk, since no link opens to one. `simulate changes` draws those.
+
+Origins still rank the three ledgers of an upgrade. They ride in the migrated generation's draw, which only has to be a name, so nothing outside `migration/origins` knows of them.
+The rule for an upgrade that was cut short is gone: such a start had copied the best ledger and committed nothing, so either choice has every answer.
+
+**Cost.** Stores that were emptied and *ordered* to start under the same show id are the show. If the earlier disks are then put back on two routers, the third's outranks them, and the start waits for an order. Origins would have chosen the two.
+
+## Two faults that the simulator could not see
+
+| fault | how it showed | mended by |
+| --- | --- | --- |
+| A report that came after a later one was dropped whole. A ledger is long, so short reports overtake it whenever the link paces or mends it. | With 1,000 bookings and 5% loss, a restart took 16.2 s to vote. After 480 salvos of 64 outputs, routers did not start in 45 s. Storms reorder, but ask for progress only once they have stopped. | A late ledger of the same life counts. The first now takes 0.7 to 0.8 s, and the second 1.5 s. |
+| A production that was added again lost its schedule, but not its old era's record and tickets. Its routers raced the catalogue to found that era again, and the next restart would have dropped all that they then saved. | An unrelated test began to fail once two tickets were enough. A race between erasing and recording the era was suspected first, wrongly. | Such a router counts every earlier addition's era as over. Dropping only the ticket was built first, but would still have let it join peers that had yet to get the version. |

@@ -36,8 +36,8 @@ schedule::Conditions conditions_of(Node& node, MonoTime now, const Production& p
 schedule::Stored load_schedule(schedule::Store& store, const Production& production) {
   schedule::Stored stored = store.load(production.id);
   if (production.added == 1) return stored;  // What an older release stored has no era.
-  // Its ticket would found the last addition's era again, on no state.
-  if (stored.papers.drawn.era < first_era(production.added)) stored.papers.drawn = {};
+  // The eras of its earlier additions are over, so it must neither found nor join one.
+  stored.papers.era = std::max(stored.papers.era, first_era(production.added) - 1);
   const auto ledger = schedule::Ledger::restore(stored);
   if (!ledger || ledger->generation.era >= first_era(production.added)) return stored;
   return {.papers = {.number = stored.papers.number, .era = stored.papers.era, .drawn = stored.papers.drawn},
