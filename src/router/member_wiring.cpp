@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "migration/origins.h"
+
 namespace framelock {
 namespace {
 
@@ -18,7 +20,7 @@ schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
           .rate = rate,
           .random = [&host = node.host()] { return host.random(); },
           .batch_for = std::move(batch_for),
-          .has_eras = true};
+          .choose_migrated = migration::choose_ledger};
 }
 
 schedule::Conditions conditions_of(Node& node, MonoTime now, const Production& production, Rate rate) {
@@ -34,6 +36,8 @@ schedule::Conditions conditions_of(Node& node, MonoTime now, const Production& p
 schedule::Stored load_schedule(schedule::Store& store, const Production& production) {
   schedule::Stored stored = store.load(production.id);
   if (production.added == 1) return stored;  // What an older release stored has no era.
+  // The eras of its earlier additions are over, so it must neither found nor join one.
+  stored.papers.era = std::max(stored.papers.era, first_era(production.added) - 1);
   const auto ledger = schedule::Ledger::restore(stored);
   if (!ledger || ledger->generation.era >= first_era(production.added)) return stored;
   return {.papers = {.number = stored.papers.number, .era = stored.papers.era, .drawn = stored.papers.drawn},
