@@ -57,6 +57,7 @@ The last column names what a later entry has replaced.
 | [cross-check](cross-check.md) | Noticing routers that differ, and what is safe with only two. | |
 | [store](store.md) | Why any damaged disk counts as an empty one. | |
 | [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | Copying, by [copying-ends-too-soon](bug-copying-ends-too-soon.md). |
+| [moves](moves.md) | Nodes lay the agreed seats over the show, so a production moves on air and a spare takes a dead seat. | |
 | [numbered-log](numbered-log.md) | The schedule numbers the log's rows, in a volume for each generation, in place of seals, covers and line-ups. | |
 | [true-as-run](true-as-run.md) | Rows for restarts and reloads, cuts that wait beside the schedules, and 1.0.0's rounded rates. | Its parking, by [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md). |
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |

@@ -14,7 +14,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
 | An edit with the upgrade, where no last good file is at hand | None. Founding has nothing to compare the file with |
-| Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |

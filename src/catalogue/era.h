@@ -1,6 +1,7 @@
 // A first start and an ordered one are one act, which begins a schedule's next era (docs/catalogue.md).
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "wire/id.h"
@@ -30,6 +31,10 @@ constexpr std::uint64_t first_era(std::uint64_t added) { return added << 20; }
 inline constexpr std::uint64_t kVersionsInEra = 1'000'000;
 
 constexpr std::uint64_t catalogue_era_of(std::uint64_t version) { return version / kVersionsInEra + 1; }
+/// The eras that a catalogue records outrank those of the catalogues before it, which it may not know of.
+constexpr std::uint64_t least_era(std::uint64_t added, std::uint64_t version) {
+  return first_era(added) + (std::min<std::uint64_t>(catalogue_era_of(version) - 1, 1023) << 10);
+}
 /// The version with which the catalogue starts afresh after that one, or is founded after none.
 constexpr std::uint64_t version_after_order(std::uint64_t follows) {
   return follows == 0 ? 1 : catalogue_era_of(follows) * kVersionsInEra + 1;

@@ -7,6 +7,7 @@
 #include "catalogue/state.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "cli/stranding.h"
 #include "io/host_name.h"
 #include "io/platform.h"
 #include "rtp/stills.h"
@@ -198,13 +199,18 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   print_spread(desk, number, show, nullptr);
 }
 
-void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& key) {
+void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   const Version in_force = fetch_version(desk);
+  const Stranding stranding = find_stranding(
+      desk, *read_show({.file = pack_show_without_stills(options.file, &in_force.file)}, {options.file}));
+  const bool leaves_dead_hub = stranding.catalogue && !stranding.productions.empty();
+  options.is_order |= options.force && leaves_dead_hub;
   if (in_force.proposed && !options.is_order)
     refuse({"another file is being applied"}, "Try again in a few seconds.\n");
   const auto prepare = [&](bool is_off_air) {
     return prepare_change(in_force, options.file, key,
-                          {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order});
+                          {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order,
+                           stranding.catalogue});
   };
   Change next;
   std::vector<std::string> bars;
@@ -216,10 +222,11 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
   }
   check_stills(*next.to, next.from.get());
 
-  if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order)
+  if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order && stranding.productions.empty())
     return fmt::print("Version {} has this file already.\n", in_force.number);
   std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
-  if (options.is_order)
+  std::ranges::copy(stranding.losses, std::back_inserter(lines));
+  if (options.is_order && !stranding.catalogue)
     lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
   std::vector<std::string> restarts;
@@ -235,8 +242,18 @@ void change(const ApplyOptions& options, const DeskClient& desk, const ShowKey& 
              fmt::join(lines, "\n  "));
   if (!bars.empty() && !options.restart)
     refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
+  if (leaves_dead_hub && !options.force)
+    refuse({"the catalogue needs an order"}, "--force gives the orders, and loses what they may.\n");
   if (options.is_dry_run) return;
-  print_spread(desk, submit(desk, next.file), *next.to, next.from.get());
+  const std::uint64_t number = submit(desk, next.file);
+  for (const std::string& production : stranding.productions) {
+    if (options.force) {
+      order_start(desk, production, false);
+    } else {
+      fmt::print("{0} waits for its routers. `framelock start {0}` gives the order.\n", production);
+    }
+  }
+  print_spread(desk, number, *next.to, next.from.get());
 }
 
 void apply(const ApplyOptions& options, DeskClient desk) {
@@ -268,7 +285,8 @@ void add_apply(CLI::App& app) {
   auto* is_new =
       command->add_flag("--new", options->is_new, "Found the show, with this as its first version");
   auto* force =
-      command->add_flag("--force", options->force, "Take away even what is on air, booked or locked");
+      command->add_flag("--force", options->force,
+                        "Take away even what is on air, booked or locked, or is held by dead routers");
   force->excludes(is_new);
   command
       ->add_flag("--start-catalogue", options->is_order,

@@ -167,7 +167,7 @@ Steps check_change(const Show& running, const Show& next, const DeskClient& desk
   }
   std::vector<std::string> steps;
   for (const Id id : running.node_order) {
-    if (const auto cause = restart_cause(running, running.nodes.at(id), next)) steps.push_back(*cause);
+    if (const auto cause = restart_cause(running.nodes.at(id), next)) steps.push_back(*cause);
   }
   for (const Id id : next.node_order) {
     if (!running.nodes.contains(id)) steps.push_back(next.name_of(id) + " is new, and must be started");

@@ -24,6 +24,8 @@ void add_apply(CLI::App& app);
 void add_show(CLI::App& app);
 /// No production can take an order until the catalogue runs. Its own order needs the show's key.
 void order_catalogue_if_it_waits(const DeskClient& desk);
+/// Waits, and prints whether it is live. Throws if it is not.
+void order_start(const DeskClient& desk, const std::string& production, bool as_json);
 
 // Running nodes.
 void add_nodes(CLI::App& app);

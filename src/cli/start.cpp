@@ -29,9 +29,13 @@ std::set<std::string> obstacles(const json& status, const std::string& productio
   return found;
 }
 
-void start(const DeskClient& desk, const CLI::Option* production, const std::string& query, bool as_json) {
-  order_catalogue_if_it_waits(desk);
-  json answer = desk.post("/v1/starts", {{"production", production->as<std::string>()}});
+}  // namespace
+
+void order_start(const DeskClient& desk, const std::string& production, bool as_json) {
+  json answer = desk.post("/v1/starts", {{"production", production}});
+  const std::string name = answer.at("production");
+  const std::string query =
+      fmt::format("production=%{:02x}", fmt::join(Buffer(name.begin(), name.end()), "%"));
   const auto is_live = [&] {
     return json::parse(desk.get("/v1/outputs?" + query).body).at("productions").at(0).at("live") == true;
   };
@@ -41,7 +45,6 @@ void start(const DeskClient& desk, const CLI::Option* production, const std::str
   while (!(has_started = is_live()) && std::chrono::steady_clock::now() < deadline)
     std::this_thread::sleep_for(kBetweenLooks);
 
-  const std::string name = answer.at("production");
   answer["live"] = has_started;
   if (!has_started)
     answer["obstacles"] = obstacles(json::parse(desk.get("/v1/status?metric=none").body), name);
@@ -56,15 +59,16 @@ void start(const DeskClient& desk, const CLI::Option* production, const std::str
   if (!has_started) throw CLI::RuntimeError(1);
 }
 
-}  // namespace
-
 void add_start(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("start", "Start a production that waits for an order, and lose what its alarm says");
   const auto desk = std::make_shared<DeskClient>(*command);
   const CLI::Option* as_json = command->add_flag("--json")->description("Print the outcome as JSON");
-  const std::array options{command->add_option("production", "Such as world")->required()};
-  command->callback([=] { start(*desk, options[0], query_of(options), as_json->count() > 0); });
+  const CLI::Option* production = command->add_option("production", "Such as world")->required();
+  command->callback([=] {
+    order_catalogue_if_it_waits(*desk);
+    order_start(*desk, production->as<std::string>(), as_json->count() > 0);
+  });
 }
 
 }  // namespace framelock

@@ -125,6 +125,12 @@ void Desk::on_status(MonoTime now, Status& status) {
   parts_->commands.add_status(status);
   parts_->proxies.report(status);
   status.add("malformed_messages_total", {{"part", "desk"}}, static_cast<double>(parts_->bad_messages));
+  const auto add_seats = [&](const Production& schedule) {
+    for (const Id router : schedule.routers)
+      status.add("seat", {{"production", schedule.name}, {"router", show().name_of(router)}}, 1);
+  };
+  for (const auto& [id, production] : show().productions) add_seats(production);
+  add_seats(catalogue_of(show()));
   const auto views = shared_views().get();
   for (const auto& [id, watched] : *views) {
     status.add("view_live", {{"production", show().name_of(id)}}, watched.live ? 1 : 0);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "desk/desk.h"
+#include "show/seats.h"
 
 namespace framelock {
 
@@ -26,7 +27,7 @@ class StartOrders {
     for (auto& [production, order] : orders_) {
       if (now < order.due) continue;
       order.due = now + kEvery;
-      for (const Id router : node_.show().productions.at(production).routers)
+      for (const Id router : possible_routers(node_.show().productions.at(production)))
         node_.send(now, router, Topic::kWatch, ViewRequest{production, StartOrder{}});
     }
     return now + kEvery;

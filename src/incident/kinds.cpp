@@ -111,6 +111,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Copy a good file to the router, and reload."},
     {"stills_differ", kSetup, kProduct, kNotice, "The routers of {} have different stills",
      "Copy the same files to every router, and reload each."},
+    {"seats_differ", kSetup, kProduct, kNotice, "{} is not on the show file's routers",
+     "Mend what the move waits for. After a spare has taken over, name it in `routers` and apply that."},
     {"tally_unsent", kSetup, kWitness, kNotice, "Tally is not sent from {}",
      "Correct `tally.to`, or that machine's route to it."},
     {"tokens_unreadable", kSetup, kWitness, kNotice, "The token file cannot be read at {}",

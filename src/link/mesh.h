@@ -19,6 +19,7 @@ class Mesh {
     virtual bool has_time() const = 0;
     /// That peer holds a newer version than this node has told of.
     virtual void hear_of_newer_version(const NodeConfig& /*peer*/) {}
+    virtual void hear_of_seats(MonoTime /*now*/, const NodeConfig& /*peer*/, std::uint32_t /*digest*/) {}
     virtual std::optional<ClockReport> clock_report(MonoTime now, const NodeConfig& peer) = 0;
     virtual void hear_clock(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
                             const ClockReport& report) = 0;

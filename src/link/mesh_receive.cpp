@@ -152,6 +152,7 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
       compare_versions(arrival.now, peer);
     }
     if (probe.versions.held > versions_.held) owner_.hear_of_newer_version(*peer.config);
+    owner_.hear_of_seats(arrival.now, *peer.config, run.versions->seats);
     run.has_time = probe.has_time;
   }
   // The probe may have asked for an answer sooner than planned.

@@ -53,6 +53,10 @@ enum class Topic : std::uint8_t {
   kFoundingAnswer,   ///< The way back.
   kEraRequest,       ///< Router to the catalogue's router.
   kEra,              ///< The way back.
+  kSeatingsRequest,  ///< Any node to router.
+  kSeatings,         ///< The way back.
+  kSeatCall,         ///< Router to a router that may be given a seat.
+  kSeatAnswer,       ///< The way back.
 };
 
 /// From the most paths to the fewest.

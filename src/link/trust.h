@@ -25,6 +25,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kApply:
     case Topic::kFounding:
     case Topic::kAdoptionRequest:
+    case Topic::kSeatingsRequest:
       return true;
     case Topic::kCommand:
     case Topic::kAsRun:
@@ -52,6 +53,9 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kFoundingAnswer:
     case Topic::kEraRequest:
     case Topic::kEra:
+    case Topic::kSeatings:
+    case Topic::kSeatCall:
+    case Topic::kSeatAnswer:
       return role == Role::kRouter;
     case Topic::kAir:
     case Topic::kSound:

@@ -24,6 +24,8 @@ struct Playout {
   std::size_t level = 0;  ///< Of sound: its place in Output::sound.
   /// The RTP sequence number of each layer's first packet, if twins have agreed on it.
   std::optional<PerLayer> sequences;
+  /// The receiver's window at this frame and the next, which may still be gliding to the show's.
+  std::optional<std::array<Duration, 2>> windows;
 };
 
 class Observer {

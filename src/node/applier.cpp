@@ -1,16 +1,19 @@
 #include "node/applier.h"
 
 #include "catalogue/state.h"
+#include "node/seatings.h"
 #include "node/versions.h"
 
 namespace framelock {
 
-Applier::Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done)
+Applier::Applier(Node& node, MonoTime now, const Digest& digest, const ShowFile& file, Done done)
     : node_(node),
-      request_{file.approval.follows, digest, node.versions().parts().shelf().put(std::move(file), held_)},
+      request_{file.approval.follows, digest, node.versions().parts().shelf().put(file, held_)},
       done_(std::move(done)),
       began_(now),
       ask_at_(now) {
+  if (auto losses = seats_lost_by(file, node.show()); !losses.empty())
+    answer_ = {ApplyResult::kRefused, node.show().version, std::move(losses)};
   if (!request_.file.is_within_limits())
     answer_ = {ApplyResult::kRefused, 0, {"the show file and its stills are too large"}};
 }

@@ -6,6 +6,7 @@
 #include "node/join.h"
 #include "node/own_status.h"
 #include "node/reach.h"
+#include "node/seatings.h"
 #include "node/versions.h"
 
 namespace framelock {
@@ -16,11 +17,18 @@ struct Node::Parts final : Mesh::Owner {
         setup(std::move(made_with)),
         mesh(setup.self, setup.host.random(), setup.keyring, setup.host.port(kControlThread), *this),
         clock(setup.self),
-        versions(whole, setup.records) {
+        versions(whole, setup.records),
+        seatings(whole, setup.records) {
     use(setup.show);
   }
 
-  void use(const ShowPtr& show) {
+  void use(const ShowPtr& file) {
+    seatings.on_file(file);
+    lay_seats_over_file();
+  }
+
+  void lay_seats_over_file() {
+    const ShowPtr show = seatings.take_show();
     mesh.set_show(show);
     clock.set_show(show);
     setup.show = show;
@@ -48,6 +56,8 @@ struct Node::Parts final : Mesh::Owner {
       bad_messages += versions.on_message(now, message) ? 0 : 1;
     } else if (message.topic == Topic::kPartRequest || message.topic == Topic::kPart) {
       bad_messages += versions.parts().on_message(now, message) ? 0 : 1;
+    } else if (message.topic == Topic::kSeatingsRequest || message.topic == Topic::kSeatings) {
+      bad_messages += seatings.on_message(now, message) ? 0 : 1;
     } else if (message.topic == Topic::kApplyAnswer) {
       tell_all<ApplyReply>(now, appliers, message);
     } else if (message.topic == Topic::kFoundingAnswer) {
@@ -61,7 +71,8 @@ struct Node::Parts final : Mesh::Owner {
 
   static bool is_about_versions(Topic topic) {
     return topic == Topic::kApply || topic == Topic::kFounding || topic == Topic::kEraRequest ||
-           topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption;
+           topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption ||
+           topic == Topic::kSeatCall || topic == Topic::kSeatAnswer;
   }
 
   template <class Reply>
@@ -98,11 +109,15 @@ struct Node::Parts final : Mesh::Owner {
 
   void tell_versions(MonoTime now) {
     mesh.tell_versions(now, {versions.published_number(), setup.show->version,
-                             static_cast<std::uint32_t>(setup.show->digest)});
+                             static_cast<std::uint32_t>(setup.show->digest), seatings.digest()});
   }
 
   void hear_of_newer_version(const NodeConfig& peer) override {
     if (peer.role == Role::kRouter) versions.hear_of_newer(peer.id);
+  }
+
+  void hear_of_seats(MonoTime now, const NodeConfig& peer, std::uint32_t digest) override {
+    if (peer.role == Role::kRouter) seatings.hear_digest(now, peer.id, digest);
   }
 
   void answer_join(const Batch& from, Bytes request) {
@@ -137,6 +152,7 @@ struct Node::Parts final : Mesh::Owner {
   MonoTime clock_at = MonoTime::min();
   std::optional<MonoTime> latest;
   Versions versions;
+  Seatings seatings;
   std::list<Applier> appliers;
   std::list<FoundingCall> founding_calls;
   std::uint64_t bad_messages = 0;
@@ -164,10 +180,16 @@ MonoTime Node::poll(MonoTime now) {
   parts_->update_clock(now);
   parts_->mesh.poll(now);  // Before the role's work, which would age the probes' timestamps.
   for (const auto& job : parts_->jobs.take()) job(now);
+  if (parts_->seatings.have_moved()) {
+    parts_->lay_seats_over_file();
+    on_show(now);
+  }
   const MonoTime role_at = on_poll(now);
+  parts_->seatings.poll(now);
   const MonoTime versions_at = parts_->poll_versions(now);
   parts_->tell_versions(now);
   parts_->mesh.flush(now);
+  if (parts_->seatings.have_moved()) return now;
   return std::min({role_at, versions_at, parts_->clock_at, parts_->mesh.poll_at()});
 }
 
@@ -193,13 +215,14 @@ void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
     if (begins_catalogue(file)) {
       parts_->founding_calls.emplace_back(*this, now, digest, std::move(file), std::move(done));
     } else {
-      parts_->appliers.emplace_back(*this, now, digest, std::move(file), std::move(done));
+      parts_->appliers.emplace_back(*this, now, digest, file, std::move(done));
     }
   });
 }
 
 VersionPtr Node::version() const { return parts_->versions.published(); }
 Versions& Node::versions() { return parts_->versions; }
+Seatings& Node::seatings() { return parts_->seatings; }
 
 void Node::set_on_version(std::function<void(VersionPtr)> on_version) {
   parts_->versions.on_version = std::move(on_version);

@@ -22,6 +22,7 @@ namespace framelock {
 
 struct ShowFile;
 struct Version;
+class Seatings;
 class Versions;
 using VersionPtr = std::shared_ptr<const Version>;
 
@@ -67,6 +68,7 @@ class Node : public Actor {
 
   // Only the control thread may call these.
 
+  /// The version in use, with the seats laid over it.
   const Show& show() const;
   const ShowPtr& shared_show() const;
   const NodeConfig& self() const;
@@ -86,6 +88,7 @@ class Node : public Actor {
   /// Call it before the node's threads start.
   void set_on_version(std::function<void(VersionPtr)> on_version);
   Versions& versions();
+  Seatings& seatings();
 
   /// Keeps the link idle for as long as the show stays the same, or more closely for the next second.
   void keep(MonoTime now, Id peer, Attention attention);
@@ -104,7 +107,7 @@ class Node : public Actor {
   }
 
  protected:
-  /// Called before anything else, and after each reload.
+  /// Called before anything else, after each reload, and when a seat has gone to another router.
   virtual void on_show(MonoTime now) = 0;
   /// The sender is in the show, and its role may send this topic.
   virtual void on_message(MonoTime now, const Message& message) = 0;

@@ -11,6 +11,8 @@
 #include "plan/clashes.h"
 #include "schedule/sound_levels.h"
 #include "show/address_kind.h"
+#include "show/load.h"
+#include "show/seats.h"
 
 namespace framelock {
 namespace {
@@ -106,6 +108,23 @@ void examine_machines(const Show& show, const Production& production, Findings& 
   }
 }
 
+/// An idle router gets few workers by default, and cannot get more on air.
+void examine_spares(const Show& show, const Production& production, const std::map<Id, int>& needed,
+                    Findings& findings) {
+  std::map<Id, int> short_of;
+  for (const Id router : production.routers) {
+    const int least = std::min(needed.at(router), show.nodes.at(router).workers);
+    for (const Id spare : spares_for(show, production, router)) {
+      if (show.nodes.at(spare).workers < least) short_of[spare] = std::max(short_of[spare], least);
+    }
+  }
+  for (const auto& [spare, workers] : short_of) {
+    findings.warnings.push_back(
+        fmt::format("{}: its spare {} has too few workers for a seat; give it workers = {}, or list `spares`",
+                    production.name, show.name_of(spare), workers));
+  }
+}
+
 void examine_gateways(const Show& show, const Site& venue, Findings& findings) {
   if (venue.gateways.size() == 1) {
     findings.single_points.push_back(fmt::format(
@@ -188,12 +207,14 @@ void examine_capacities(const Show& show, Findings& findings) {
 Findings examine(const Show& show) {
   Findings findings;
   std::set<Id> used_venues;
+  const std::map<Id, int> needed = workers_needed(show, Sizing::kFewestPorts);
   for (const Id id : show.production_order) {
     const Production& production = show.productions.at(id);
     used_venues.insert(production.venues.begin(), production.venues.end());
     examine_delay(show, production, findings);
     examine_offsets(show, production, findings);
     examine_machines(show, production, findings);
+    examine_spares(show, production, needed, findings);
     for (const Id output : production.outputs) {
       examine_windows(show, show.outputs.at(output), findings);
       examine_sound(show, show.outputs.at(output), findings);

@@ -7,6 +7,7 @@
 #include "media/route.h"
 #include "plan/ports.h"
 #include "show/load.h"
+#include "show/seats.h"
 
 namespace framelock {
 namespace {
@@ -44,6 +45,37 @@ class WorkCount {
   }
 
   Work of(Id node) { return work_[node]; }
+
+  /// Adds to each spare the most that it would take over from any one router. A router's work is shared among
+  /// its productions by the rates of the outputs that it makes.
+  void add_takeovers() {
+    std::map<Id, std::map<Id, double>> made;  // By router and production.
+    for (const auto& [id, mbps] : output_rates(show_)) {
+      for (const Id replica : show_.outputs.at(id).replicas)
+        made[replica][show_.outputs.at(id).production] += mbps;
+    }
+    std::map<Id, Work> most;
+    for (const auto& [dead, productions] : made) {
+      double all = 0;
+      std::map<Id, double> taken;  // By spare.
+      for (const auto& [id, mbps] : productions) {
+        all += mbps;
+        for (const Id spare : spares_for(show_, show_.productions.at(id), dead)) taken[spare] += mbps;
+      }
+      const Work& work = work_[dead];
+      for (const auto& [spare, mbps] : taken) {
+        Bandwidth& lan = most[spare].lan;
+        lan.in_mbps = std::max(lan.in_mbps, work.lan.in_mbps * mbps / all);
+        lan.out_mbps = std::max(lan.out_mbps, work.lan.out_mbps * mbps / all);
+        most[spare].held_mbps = std::max(most[spare].held_mbps, work.held_mbps * mbps / all);
+      }
+    }
+    for (const auto& [spare, more] : most) {
+      work_[spare].lan.in_mbps += more.lan.in_mbps;
+      work_[spare].lan.out_mbps += more.lan.out_mbps;
+      work_[spare].held_mbps += more.held_mbps;
+    }
+  }
 
  private:
   void add_gateway(const NodeConfig& gateway) {
@@ -111,6 +143,9 @@ int memory_gb_for(const NodeConfig& node, const Work& work, Duration held) {
 std::map<Id, MachineSize> estimate_machines(const Show& show, const TrafficRange& traffic) {
   WorkCount usual(show, traffic.usual);
   WorkCount worst(show, traffic.worst);
+  worst.add_takeovers();
+  WorkCount as_spares = usual;
+  as_spares.add_takeovers();
   Duration longest{};
   for (const auto& [id, output] : show.outputs) {
     for (const Delivery& delivery : output.deliveries)
@@ -121,7 +156,7 @@ std::map<Id, MachineSize> estimate_machines(const Show& show, const TrafficRange
     machines[id] = {.lan = worst.of(id).lan,
                     .usual_cores = cores_for(node, usual.of(id)),
                     .worst_cores = cores_for(node, worst.of(id)),
-                    .memory_gb = memory_gb_for(node, usual.of(id), longest + 3 * show.rate.period())};
+                    .memory_gb = memory_gb_for(node, as_spares.of(id), longest + 3 * show.rate.period())};
   }
   return machines;
 }

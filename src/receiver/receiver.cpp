@@ -3,7 +3,9 @@
 #include <numeric>
 
 #include "link/beat.h"
+#include "node/seatings.h"
 #include "show/load.h"
+#include "show/seats.h"
 
 namespace framelock {
 namespace {
@@ -58,7 +60,13 @@ Receiver::Receiver(NodeSetup setup)
 }
 
 void Receiver::publish_plan() {
-  shared_.plan.publish({shared_show(), place_outputs(show(), self(), shared_.plan.get()->workers)});
+  ReceiverPlan plan{shared_show(), place_outputs(show(), self(), shared_.plan.get()->workers)};
+  for (const auto& [id, production] : show().productions) {
+    plan.windows_from[id] =
+        std::max(show().rate.frame_at(show().applied_at + WindowGlide::kNotice - production.longest_delay()),
+                 seatings().of(id).since);
+  }
+  shared_.plan.publish(std::move(plan));
 }
 
 /// A router that has started since the show last changed, or outlived this node, would place them otherwise.
@@ -80,6 +88,10 @@ void Receiver::on_show(MonoTime now) {
     if (output.delivery_to(self().id) == nullptr) continue;
     for (const Id flow : output.flows()) counts_[flow] = old[flow];
     for (const Id replica : output.replicas) keep(now, replica, Attention::kIdle);
+    if (!show().is_at_venue(self().id)) continue;
+    // Behind NAT, it must call those that may become its replicas.
+    for (const Id router : possible_routers(show().productions.at(output.production)))
+      keep(now, router, Attention::kIdle);
   }
   // A desk cannot call a receiver that is behind NAT.
   for (const auto& [id, node] : show().nodes) {

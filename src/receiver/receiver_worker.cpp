@@ -35,12 +35,14 @@ void ReceiverWorker::refresh(MonoTime now) {
         feed.flow = show->output_flows.at(flow);
         feed.output = &output;
         feed.production = &show->productions.at(output.production);
-        feed.window = delivery->window;
+        if (feed.next == 0) feed.window = WindowGlide(delivery->window);
+        feed.window.head_for(delivery->window, show->rate, feed.next,
+                             plan->windows_from.at(output.production));
         feed.standby = standby_of(*show, output, kit_.site);
         if (!feed.receipts) feed.receipts.emplace(kit_.rate, kit_.host.random());
         feed.last_packets.reset();
         pair_up(*show, feed);
-        longest_wait_ = std::max(longest_wait_, feed.production->longest_delay() + feed.window);
+        longest_wait_ = std::max(longest_wait_, feed.production->longest_delay() + delivery->window);
       }
     }
     show_ = std::move(show);
@@ -71,7 +73,8 @@ void ReceiverWorker::on_relock() {
   for (auto& [id, feed] : feeds_) {
     // The numbers that a step forward passes over took no time, so they are not frames that were skipped.
     if (feed.next != 0)
-      feed.next = std::max(feed.next, feed.production->first_due_from(show_->rate, last_poll - feed.window));
+      feed.next =
+          std::max(feed.next, feed.production->first_due_from(show_->rate, last_poll - window_of(feed)));
     if (hand_on_time(feed) <= kit_.timebase.show_origin + kLongestWait) continue;
     feed.next = 0;
     feed.markers.clear();
@@ -90,8 +93,14 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
     return feed->twin->hear(packet, window_);
   if (header.kind == PacketKind::kTwinNote)
     return kit_.counters.add(show_->nodes.contains(header.sender) ? Count::kCopies : Count::kForged);
-  if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0)
-    return kit_.counters.add(Count::kForged);
+  if (feed == nullptr) return kit_.counters.add(Count::kForged);
+  if (std::ranges::count(feed->output->replicas, header.sender) == 0) {
+    // A router and this receiver hear at different moments that a seat has changed hands.
+    const NodeConfig* sender = lookup(show_->nodes, header.sender);
+    const bool is_router = sender != nullptr && sender->role == Role::kRouter;
+    return kit_.counters.add(is_router && kit_.decryptor.is_authentic(packet) ? Count::kUntimely
+                                                                              : Count::kForged);
+  }
   if (header.kind == PacketKind::kOutput) {
     const bool is_late = header.frame() < feed->next;
     const FrameSlot* slot = is_late ? nullptr : merger_.take(now, packet, window_);
@@ -124,7 +133,7 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
 }
 
 ShowTime ReceiverWorker::hand_on_time(const Feed& feed) const {
-  return feed.production->timeline(show_->rate, feed.next).playout(feed.window);
+  return feed.production->timeline(show_->rate, feed.next).playout(window_of(feed));
 }
 
 MonoTime ReceiverWorker::on_poll(MonoTime now) {
@@ -226,7 +235,7 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
   const Id output = feed.id;
   const Rate rate = show_->rate;
   if (now - hand_on_time(feed) > FrameTimeline::playout_tolerance(rate) - kPlayoutMargin) {
-    const FrameNumber present = feed.production->first_due_from(rate, now - feed.window);
+    const FrameNumber present = feed.production->first_due_from(rate, now - window_of(feed));
     if (feed.next != 0)
       shared_.handed.post({output, PlayoutResult::kSkipped, static_cast<std::uint32_t>(present - feed.next)});
     feed.next = present;
@@ -253,6 +262,7 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
                     kit_.timebase.mono(hand_on_time(feed))};
     playout.essence = feed.flow.essence;
     playout.level = feed.flow.level;
+    playout.windows = {window_of(feed), feed.window.at(rate, feed.next + 1)};
     is_known = playout.essence == Essence::kSound  ? finish_sound(feed, playout, outcome)
                : playout.essence == Essence::kData ? finish_data(playout)
                                                    : finish_picture(feed, playout);
@@ -332,7 +342,7 @@ GrainPtr ReceiverWorker::next_picture(const Feed& feed) {
 
 ShowTime ReceiverWorker::warning_time(const Feed& feed) const {
   if (!feed.twin || feed.twin->has_warned_of(feed.next)) return ShowTime::max();
-  return feed.production->timeline(show_->rate, feed.next).twin_warning(feed.window);
+  return feed.production->timeline(show_->rate, feed.next).twin_warning(window_of(feed));
 }
 
 }  // namespace framelock

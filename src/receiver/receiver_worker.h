@@ -11,6 +11,7 @@
 #include "receiver/receipt_writer.h"
 #include "receiver/sound_fader.h"
 #include "receiver/twin_leg.h"
+#include "show/window_glide.h"
 
 namespace framelock {
 
@@ -38,6 +39,7 @@ struct PlayoutOutcome {
 struct ReceiverPlan {
   ShowPtr show;
   WorkerPlacement workers;
+  std::map<Id, FrameNumber> windows_from;  ///< By production: the frame from which twins change a window.
 };
 
 struct ReceiverShared {
@@ -64,7 +66,7 @@ class ReceiverWorker final : public MediaWorker {
     OutputFlow flow;
     const Output* output = nullptr;
     const Production* production = nullptr;
-    Duration window{};
+    WindowGlide window;
     FrameNumber next = 0;
     std::set<std::pair<FrameNumber, Id>> markers;  ///< The repeat markers that have come, and from whom.
     FrameNumber last_picture = 0;
@@ -88,6 +90,7 @@ class ReceiverWorker final : public MediaWorker {
   void on_packet(MonoTime now, const Packet& packet) override;
   MonoTime on_poll(MonoTime now) override;
 
+  Duration window_of(const Feed& feed) const { return feed.window.at(kit_.rate, feed.next); }
   ShowTime hand_on_time(const Feed& feed) const;
   /// The next frame, or null if it is not whole.
   GrainPtr next_picture(const Feed& feed);

@@ -21,16 +21,6 @@ schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
           .has_eras = true};
 }
 
-schedule::Conditions conditions_of(Node& node, MonoTime now, const Production& production, Rate rate) {
-  const Duration since_epoch = std::max(node.host().wall(now), ShowTime{}).time_since_epoch();
-  return {.timebase = node.timebase(),
-          .rate = rate,
-          .production = production,
-          .is_time_confirmed = node.is_time_confirmed(),
-          .ready = production.routers,
-          .least_generation = static_cast<std::uint64_t>(since_epoch / 1us)};
-}
-
 schedule::Stored load_schedule(schedule::Store& store, const Production& production) {
   schedule::Stored stored = store.load(production.id);
   if (production.added == 1) return stored;  // What an older release stored has no era.
@@ -38,10 +28,6 @@ schedule::Stored load_schedule(schedule::Store& store, const Production& product
   if (!ledger || ledger->generation.era >= first_era(production.added)) return stored;
   return {.papers = {.number = stored.papers.number, .era = stored.papers.era, .drawn = stored.papers.drawn},
           .is_copy = stored.is_copy};
-}
-
-schedule::Hop measure_hop(const schedule::Hop& last, const LinkHealth& link) {
-  return {link.up ? link.delay : std::min(last.delay, link.delay), link.up, link.has_time};
 }
 
 std::string era_record(Id id) { return fmt::format("era/{:08x}", static_cast<std::uint32_t>(id)); }

@@ -13,17 +13,13 @@ namespace {
 /// Of commands that a router puts in one tick's slots, over all its productions: some 200 takes.
 constexpr std::size_t kMaxTickBytes = 16 << 10;
 
-/// The index of a router among a production's three, or 3.
-int place_of(const Production& production, Id router) {
-  return static_cast<int>(std::ranges::find(production.routers, router) - production.routers.begin());
-}
-
-/// Decodes a body and hands it to the member of the production that it names. False if either fails.
+/// Decodes a body and hands it to the member of the production that it names. False if it makes no sense. The
+/// sender may have yet to hear that this router has given up its seat.
 template <class Body, class Members, class Take>
 bool pass_on(Members& members, const Message& message, const Take& take) {
   auto body = decode<Body>(message.body);
   auto* member = body ? lookup(members, body->production) : nullptr;
-  return member != nullptr && take(**member, std::move(*body));
+  return body && (member == nullptr || take(**member, std::move(*body)));
 }
 
 /// Decodes a body and hands it on. False if it does not decode.
@@ -48,32 +44,76 @@ Productions::~Productions() = default;
 void Productions::on_show(MonoTime now) {
   as_run_.on_show();
   if (node_.show().version == 0) return;  // Its own file serves only to reach the other routers.
-  keep_catalogue(now);
-  const Id self = node_.self().id;
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
-    return production == nullptr || place_of(*production, self) != member.second->place() ||
-           production->added != member.second->added();
+    return production == nullptr || production->added != member.second->added();
   });
-  cut_lists_.clear();
-  for (const auto& [id, production] : node_.show().productions) {
-    const int place = place_of(production, self);
-    if (place == schedule::kMembers) continue;
-    auto& member = members_[id];
-    if (!member)
-      member = std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id, place);
-    member->on_show(now);
-    cut_lists_[id] = member->cut_list();
-  }
+  std::erase_if(cut_lists_, [&](const auto& each) { return !members_.contains(each.first); });
+  if (keeper_) keeper_->member().on_show(now);
+  for (const auto& [id, member] : members_) member->on_show(now);
+  add_members(now);
   changed_ = true;
 }
 
-void Productions::keep_catalogue(MonoTime now) {
-  if (std::ranges::count(node_.show().catalogue, node_.self().id) == 0 ||
-      node_.versions().newest().number == 0)
-    return keeper_.reset();
-  if (!keeper_) keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now);
-  keeper_->member().on_show();
+Usher* Productions::usher_of(Id schedule) {
+  if (schedule == catalogue::kId) return keeper_ ? &keeper_->member().usher() : nullptr;
+  const auto* member = lookup(members_, schedule);
+  return member != nullptr ? &(*member)->usher() : nullptr;
+}
+
+bool Productions::takes_part(MonoTime now, Id schedule) {
+  const Show& show = node_.show();
+  const Production* production = lookup(show.productions, schedule);
+  const Id self = node_.self().id;
+  return is_among(production != nullptr ? production->routers : show.catalogue, self) ||
+         is_among(production != nullptr ? production->wanted : show.wanted_catalogue, self) ||
+         calls_.is_called(now, schedule);
+}
+
+void Productions::add_members(MonoTime now) {
+  if (node_.show().version == 0) return;
+  if (!keeper_ && takes_part(now, catalogue::kId) && node_.versions().newest().number != 0) {
+    keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now);
+    keeper_->member().on_show(now);
+  }
+  for (const auto& [id, production] : node_.show().productions) {
+    if (members_.contains(id) || !takes_part(now, id)) continue;
+    const auto& member = members_[id] =
+        std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id);
+    member->on_show(now);
+    cut_lists_[id] = member->cut_list();
+    changed_ = true;
+  }
+}
+
+/// The next member would take a save that is under way to be on disk.
+void Productions::drop_idle_members(MonoTime now) {
+  if (keeper_ && !takes_part(now, catalogue::kId) && !keeper_->member().is_saving()) keeper_.reset();
+  std::erase_if(members_, [&](const auto& member) {
+    if (takes_part(now, member.first) || member.second->is_saving()) return false;
+    cut_lists_.erase(member.first);
+    return changed_ = true;
+  });
+}
+
+std::optional<bool> Productions::on_seat_message(MonoTime now, const Message& message) {
+  switch (message.topic) {
+    case Topic::kSchedule:
+      return take<schedule::Report>(message, [&](const schedule::Report& report) {
+        if (Usher* usher = usher_of(report.production)) usher->on_report(now, message.from, report);
+      });
+    case Topic::kSeatCall:
+      return take<SeatCall>(message, [&](const SeatCall& call) {
+        calls_.hear(now, message.from, call, outlook_.stills()->are_to_come);
+        add_members(now);
+      });
+    case Topic::kSeatAnswer:
+      return take<SeatAnswer>(message, [&](const SeatAnswer& answer) {
+        if (Usher* usher = usher_of(answer.production)) usher->on_answer(now, message.from, answer);
+      });
+    default:
+      return std::nullopt;
+  }
 }
 
 std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Message& message) {
@@ -103,7 +143,7 @@ std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Messag
         if (const auto* member = lookup(members_, reply.production)) (*member)->on_era(now, from, reply);
       });
     default:
-      return std::nullopt;
+      return on_seat_message(now, message);
   }
 }
 
@@ -117,9 +157,7 @@ void Productions::tell_adoptions(MonoTime now, Id to) {
 
 void Productions::on_message(MonoTime now, const Message& message) {
   bool good = false;
-  if (message.topic == Topic::kSchedule) {
-    good = on_report(now, message);
-  } else if (const auto made_sense = on_catalogue_message(now, message)) {
+  if (const auto made_sense = on_catalogue_message(now, message)) {
     good = *made_sense;
   } else if (message.topic == Topic::kCommand) {
     good =
@@ -143,7 +181,8 @@ void Productions::on_message(MonoTime now, const Message& message) {
                                      });
   } else if (message.topic == Topic::kInHand) {
     good = pass_on<InHandMessage>(members_, message, [&](ProductionMember& member, InHandMessage body) {
-      return member.on_in_hand(message.from, std::move(body));
+      member.on_in_hand(message.from, std::move(body));
+      return true;
     });
   } else if (message.topic == Topic::kTallyRequest) {
     good =
@@ -162,20 +201,12 @@ void Productions::on_message(MonoTime now, const Message& message) {
   if (!good) ++bad_messages_;
 }
 
-bool Productions::on_report(MonoTime now, const Message& message) {
-  const auto report = decode<schedule::Report>(message.body);
-  if (!report) return false;
-  if (report->production == catalogue::kId)
-    return keeper_ && keeper_->member().on_report(now, message.from, *report);
-  const auto* member = lookup(members_, report->production);
-  return member != nullptr && (*member)->on_report(now, message.from, *report);
-}
-
 void Productions::on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes) {
   for (const auto& [id, member] : members_) member->on_outcomes(now, outcomes);
 }
 
 MonoTime Productions::on_poll(MonoTime now) {
+  drop_idle_members(now);
   // Its members share its links, and a slot that waits behind a flood of others is given up.
   const auto busy =
       std::ranges::count_if(members_, [](const auto& member) { return member.second->has_commands(); });

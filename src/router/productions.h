@@ -1,4 +1,4 @@
-// The schedule's side of a router: one member for each production that it holds.
+// The schedule's side of a router: one member for each production in which it has a seat, or may get one.
 #pragma once
 
 #include <memory>
@@ -7,6 +7,7 @@
 #include "as_run/log.h"
 #include "node/node.h"
 #include "router/router_plan.h"
+#include "router/seat_calls.h"
 #include "schedule/store.h"
 
 namespace framelock {
@@ -14,6 +15,7 @@ namespace framelock {
 class CatalogueFounder;
 class CatalogueKeeper;
 class ProductionMember;
+class Usher;
 
 /// Only the node's control thread may use it.
 class Productions {
@@ -40,9 +42,15 @@ class Productions {
   bool take_changed() { return std::exchange(changed_, false); }
 
  private:
-  bool on_report(MonoTime now, const Message& message);
-  void keep_catalogue(MonoTime now);
-  /// Empty unless it is about the catalogue. Otherwise whether it made sense.
+  /// Null unless it has a member of that schedule.
+  Usher* usher_of(Id schedule);
+  /// Whether this router has a seat there, is to have one, or has been called.
+  bool takes_part(MonoTime now, Id schedule);
+  void add_members(MonoTime now);
+  void drop_idle_members(MonoTime now);
+  /// Empty unless it is about seats or votes. Otherwise whether it made sense.
+  std::optional<bool> on_seat_message(MonoTime now, const Message& message);
+  /// Empty unless it is about the catalogue or seats. Otherwise whether it made sense.
   std::optional<bool> on_catalogue_message(MonoTime now, const Message& message);
   void tell_adoptions(MonoTime now, Id to);
 
@@ -50,9 +58,10 @@ class Productions {
   CameraOutlook& outlook_;
   schedule::Store& store_;
   AsRunLog as_run_;
+  SeatCalls calls_{node_};
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
   std::unique_ptr<CatalogueFounder> founder_;
-  std::unique_ptr<CatalogueKeeper> keeper_;  ///< If this router is one of the catalogue's.
+  std::unique_ptr<CatalogueKeeper> keeper_;  ///< If it takes part in the catalogue.
   std::map<Id, CutList> cut_lists_;
   bool changed_ = false;
   std::uint64_t bad_messages_ = 0;

@@ -148,11 +148,12 @@ class Sender final : public ServiceLoop {
     }
     // From the show and the frame's number alone, so that twins stamp alike while a delay glides.
     const framelock::Output& output = show().outputs.at(std::get<Id>(key.first));
-    const auto age = [&](FrameNumber frame) {
+    const auto age = [&](std::size_t ahead) {
+      const FrameNumber frame = playout.frame + static_cast<FrameNumber>(ahead);
       return show().productions.at(output.production).delay_at(show().rate, frame) +
-             output.delivery_to(self())->window;
+             (playout.windows ? playout.windows->at(ahead) : output.delivery_to(self())->window);
     };
-    stream.play(playout, layers, {age(playout.frame), age(playout.frame + 1)});
+    stream.play(playout, layers, {age(0), age(1)});
     return true;
   }
 

@@ -61,6 +61,12 @@ void HopBudget::adopt_lasting_routes(MonoTime now) {
   }
 }
 
+void HopBudget::forget_routes() {
+  least_.fill(kNoHop);
+  growths_ = {};
+  settled_.reset();
+}
+
 void HopBudget::fit(MonoTime now, Duration lead) {
   adopt_lasting_routes(now);
   if (!settled_) settled_ = settling_ = allowed_;

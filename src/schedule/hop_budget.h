@@ -14,6 +14,9 @@ class HopBudget {
   void measure(const PerMember<Hop>& hops, const Hops& usual);
   /// Sets `waits()`, given the lead by which lateness is being judged.
   void fit(MonoTime now, Duration lead);
+  /// A seat has gone to another router. The waits stay until they are next set, or every slot would be
+  /// overdue.
+  void forget_routes();
 
   const Hops& measured() const { return measured_; }
   /// What the lead should allow for.

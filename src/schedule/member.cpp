@@ -68,7 +68,7 @@ void Member::take_note(const Standing& theirs) {
 
 /// The new life knows nothing of what the old one said or was told.
 void Member::track(MonoTime now, int peer, Id node, Life life, FrameNumber first) {
-  if (node != peers_[peer].node && peers_[peer].node != Id{}) hops_ = {};
+  if (node != peers_[peer].node && peers_[peer].node != Id{}) hops_.forget_routes();
   peers_[peer] = {.node = node, .life = life, .first = first, .missed_since = now};
   slots_.forget_peer(peer);
   cross_check_.forget(peer);

@@ -52,6 +52,8 @@ class Member {
   /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has
   /// joined.
   void found(const Era& era);
+  /// That era has begun, on whichever routers.
+  void hear_of_era(std::uint64_t era) { papers_.era = std::max(papers_.era, era); }
 
   Effects poll(MonoTime now, const Conditions& conditions);
 

@@ -2,13 +2,6 @@
 #include "schedule/member.h"
 
 namespace framelock::schedule {
-namespace {
-
-/// A spare takes a seat whose router neither stayer has heard for this long.
-constexpr Duration kDeadAfter = 30s;
-constexpr Duration kLeastSilence = 1s;
-
-}  // namespace
 
 /// A request counts only if it was made since the seat last changed hands.
 bool Member::asks_for(const Caller* caller, int place) const {

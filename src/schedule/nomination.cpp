@@ -5,31 +5,36 @@
 
 namespace framelock::schedule {
 
-std::optional<Nomination> nominate(const Seats& seats, const PerMember<Presence>& presence,
-                                   const PerMember<Id>& wanted, std::span<const Id> spares,
-                                   const std::function<bool(Id)>& is_ready) {
+PerMember<Id> held_for(const Seats& seats, const PerMember<Id>& wanted, std::span<const Id> spares) {
   const auto is_wanted = [&](Id router) { return std::ranges::count(wanted, router) > 0; };
-  // The wanted router for which each seat is held, if any.
-  PerMember<Id> held_for{};
+  PerMember<Id> owners{};
   for (int place = 0; place < kMembers; ++place) {
     const Seat& seat = seats[place];
     if (is_wanted(seat.node)) {
-      held_for[place] = seat.node;
-    } else if (is_wanted(seat.stands_for) && !seats.place_of(seat.stands_for)) {
-      held_for[place] = seat.stands_for;
+      owners[place] = seat.node;
+    } else if (std::ranges::count(spares, seat.node) > 0 && is_wanted(seat.stands_for) &&
+               !seats.place_of(seat.stands_for)) {
+      owners[place] = seat.stands_for;
     }
   }
+  return owners;
+}
+
+std::optional<Nomination> nominate(const Seats& seats, const PerMember<Presence>& presence,
+                                   const PerMember<Id>& wanted, std::span<const Id> spares,
+                                   const std::function<bool(Id)>& is_ready) {
+  const PerMember<Id> owners = held_for(seats, wanted, spares);
   const auto may_come = [&](Id router) { return !seats.place_of(router) && is_ready(router); };
 
   for (int index = 0; index < kMembers; ++index) {
     const Id router = wanted[index];
-    if (!may_come(router) || std::ranges::count(held_for, router) > 0) continue;
+    if (!may_come(router) || std::ranges::count(owners, router) > 0) continue;
     // A silent seat goes first, since the stayers must both be there.
     const auto rank = [&](int place) {
-      return std::tuple(held_for[place] == Id{}, presence[place], place == index);
+      return std::tuple(owners[place] == Id{}, presence[place], place == index);
     };
     const int place = std::ranges::max({0, 1, 2}, {}, rank);
-    if (held_for[place] == Id{} &&
+    if (owners[place] == Id{} &&
         (presence[place] != Presence::kHeard || std::ranges::count(presence, Presence::kDead) == 0))
       return Nomination{router, place, router};
   }
@@ -41,7 +46,7 @@ std::optional<Nomination> nominate(const Seats& seats, const PerMember<Presence>
   candidates.insert(candidates.end(), spares.begin(), spares.end());
   const auto found = std::ranges::find_if(candidates, may_come);
   if (found == candidates.end()) return std::nullopt;
-  return Nomination{*found, place, held_for[place]};
+  return Nomination{*found, place, owners[place]};
 }
 
 }  // namespace framelock::schedule

@@ -34,6 +34,8 @@ FrameNumber horizon_of(const Seats& seats, FrameNumber next, FrameNumber reach) 
 /// vote past it, and nor can a router offer a claim past it without knowing of this one.
 void change_seats(Seats& seats, FrameNumber tick, FrameNumber reach, const SeatChanges& changes) {
   seats.least_horizon = horizon_of(seats, tick, reach);
+  if (const auto& place = changes.own_seat; place && *place < kMembers && !seats.is_changing(tick))
+    seats.places[*place].stands_for = seats[*place].node;
   if (const auto& claim = changes.claim; claim && claim->place < kMembers && !seats.is_changing(tick)) {
     Seat& seat = seats.places[claim->place];
     seat = {.node = claim->node,

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "catalogue/era.h"
+#include "catalogue/seating.h"
 #include "time/rate.h"
 #include "wire/id.h"
 
@@ -61,8 +62,10 @@ struct SeatChanges {
   std::optional<Claim> claim;
   /// After a stall: lets every life vote up to this tick, so that the backlog is committed at once.
   std::optional<FrameNumber> horizon;
+  /// The file now names the spare in this place, so it stands in for nobody.
+  std::optional<std::uint8_t> own_seat;
 
-  bool empty() const { return !claim && !horizon; }
+  bool empty() const { return !claim && !horizon && !own_seat; }
 };
 
 struct Seats {
@@ -89,15 +92,5 @@ FrameNumber horizon_of(const Seats& seats, FrameNumber next, FrameNumber reach);
 void change_seats(Seats& seats, FrameNumber tick, FrameNumber reach, const SeatChanges& changes);
 
 bool is_well_formed(const Seats& seats);
-
-/// What routers announce. Of two, the greater is the newer.
-struct Seating {
-  std::uint64_t era = 0;
-  std::uint64_t generation = 0;
-  FrameNumber since = 0;  ///< When the last of these began to vote.
-  PerMember<Id> routers{};
-
-  auto operator<=>(const Seating&) const = default;
-};
 
 }  // namespace framelock::schedule

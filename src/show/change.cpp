@@ -16,6 +16,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   }
   ShowFile before = in_force.file;
   if (options.is_off_air) before.pins.workers.clear();
+  before.pins.catalogue = options.catalogue.value_or(before.pins.catalogue);
   Version next{.show = in_force.show, .number = in_force.number + 1, .file = pack_show(file, &before, names)};
   const ShowPtr from = read_show(in_force, {file});
   const ShowPtr to = read_show(next, {file});
@@ -31,6 +32,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
 
   next.file.approval = {.follows = in_force.number, .is_off_air = options.is_off_air, .by = options.by};
   next.file.approval.orders_catalogue = options.orders_catalogue;
+  next.file.approval.is_forced = options.force;
   if (!options.force) next.file.approval.asked = productions_to_ask(*from, *to);
   sign(next.file, key.id, key.key);
   return {std::move(next.file), from, to};
@@ -45,7 +47,7 @@ std::optional<std::string> why_restart(const Show& from, const NodeConfig& node,
     return fmt::format("{} must be restarted to change the show's name, rate or network", node.name);
   if (next != nullptr && (next->role != node.role || next->workers != node.workers))
     return fmt::format("{} must be restarted to change its role or workers", node.name);
-  return restart_cause(from, node, to);
+  return restart_cause(node, to);
 }
 
 }  // namespace framelock

@@ -13,6 +13,8 @@ struct ChangeOptions {
   std::string by;
   std::optional<ShowTime> now;    ///< As for `check_reload`.
   bool orders_catalogue = false;  ///< As in Approval. It needs `force`.
+  /// In place of its pinned routers, unless the file names some.
+  std::optional<std::array<Id, 3>> catalogue;
 };
 
 struct Change {

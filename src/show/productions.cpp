@@ -6,13 +6,12 @@
 #include "show/cascade.h"
 #include "show/draft.h"
 #include "show/placement.h"
+#include "show/seats.h"
 
 namespace framelock {
 namespace {
 
 constexpr Duration kLeastDelay = 1ms;
-constexpr Duration kLocalWindow = 10ms;
-constexpr Duration kRemoteWindowMargin = 30ms;
 
 void add_once(std::vector<Id>& ids, Id id) {
   if (std::ranges::count(ids, id) == 0) ids.push_back(id);
@@ -147,18 +146,18 @@ Survive read_placement(const Draft& draft, const Setting& table, const std::vect
     production.routers = *routers;
   }
   placement.member(survive, production.routers);
+  production.wanted = production.routers;
   production.spares = read_spares(show, table["spares"], production.routers);
+  production.are_spares_named = static_cast<bool>(table["spares"]);
   return survive;
 }
 
-Duration read_window(const Show& show, const Setting& setting, const Output& output, Id hub) {
-  Duration window = kLocalWindow;
-  for (const Id replica : output.replicas) {
-    const Id site = show.nodes.at(replica).site;
-    if (site != hub) window = std::max(window, show.usual_delay(site, hub) + kRemoteWindowMargin);
-  }
-  return (setting.is_table() ? setting[show.sites.at(hub).name] : setting)
-      .milliseconds(1ms, kMaxDelay, window);
+Delivery read_delivery(const Show& show, const Setting& windows, const Output& output, Id receiver) {
+  const Id site = show.nodes.at(receiver).site;
+  const Setting window = windows.is_table() ? windows[show.sites.at(site).name] : windows;
+  return {.receiver = receiver,
+          .window = window.milliseconds(1ms, kMaxDelay, default_window(show, output, site)),
+          .is_window_set = static_cast<bool>(window)};
 }
 
 Output read_output(Draft& draft, const NamedEntry& entry, const Setting& shared, const Production& production,
@@ -192,9 +191,7 @@ Output read_output(Draft& draft, const NamedEntry& entry, const Setting& shared,
   output.is_on_air = table["on_air"].flag(shared["on_air"].flag(draft.is_on_air_by_default));
   for (const Id receiver :
        table["deliver"] ? read_deliver(draft, table["deliver"], show.sites.at(production.hub)) : receivers) {
-    output.deliveries.push_back(
-        {.receiver = receiver,
-         .window = read_window(show, shared["window_ms"], output, show.nodes.at(receiver).site)});
+    output.deliveries.push_back(read_delivery(show, shared["window_ms"], output, receiver));
   }
   read_rtp_outputs(draft, table, shared, output);
   read_output_sound(draft, table, shared, production.venues, output);
@@ -268,6 +265,21 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
   check_cascade_delays(show, table, production);
 }
 
+/// The catalogue's pinned routers, less those that this file takes their last production from. Those may be
+/// about to be switched off.
+Routers catalogue_that_stays(const Show& show, const Pins& pins) {
+  const auto loses_its_work = [&](Id router) {
+    const auto had = [&](const auto& each) {
+      return show.productions.contains(each.first) && is_among(each.second, router);
+    };
+    const auto has = [&](const auto& each) { return is_among(each.second.routers, router); };
+    return std::ranges::any_of(pins.routers, had) && std::ranges::none_of(show.productions, has);
+  };
+  Routers kept = still_routers(show, &pins.catalogue);
+  std::ranges::replace_if(kept, loses_its_work, Id{});
+  return kept;
+}
+
 /// A file that puts no output on air by name means all of them.
 bool names_output_on_air(const Setting& production) {
   const auto is_on_air = [](const Setting& table) { return table["on_air"].flag(false); };
@@ -293,7 +305,9 @@ void read_catalogue(Draft& draft, const Setting& file) {
   Show& show = draft.show;
   const Setting table = file["catalogue"];
   show.catalogue = table["routers"] ? read_routers<3>(show, table["routers"])
-                                    : choose_catalogue(show, still_routers(show, &draft.pins.catalogue));
+                                    : choose_catalogue(show, catalogue_that_stays(show, draft.pins));
+  show.wanted_catalogue = show.catalogue;
+  show.are_catalogue_spares_named = static_cast<bool>(table["spares"]);
   show.catalogue_spares = read_spares(show, table["spares"], show.catalogue);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "show/input_error.h"
+#include "show/load.h"
 #include "show/output_shape.h"
 #include "show/secrets.h"
 
@@ -56,20 +57,47 @@ void check_numbers(const Show& next, const NodeConfig& desk, std::string_view ke
   }
 }
 
-void check_routers(const Show& running, const Production& was, const Production& production) {
-  require(
-      was.routers == production.routers,
-      fmt::format(
-          R"({} would move to other routers, which cannot happen on air; give it routers = ["{}", "{}", "{}"])",
-          was.name, running.name_of(was.routers[0]), running.name_of(was.routers[1]),
-          running.name_of(was.routers[2])));
+/// While a production moves, each output comes from old and new replicas in turn.
+void check_windows(const Show& running, const Show& next, const Output& was, const Output& output) {
+  const auto farthest = [&](const Show& show, const Output& made, Id site) {
+    const auto way = [&](Id replica) { return show.usual_delay(show.nodes.at(replica).site, site); };
+    return std::max(way(made.replicas[0]), way(made.replicas[1]));
+  };
+  if (was.replicas == output.replicas) return;
+  for (const Delivery& delivery : output.deliveries) {
+    const Delivery* before = was.delivery_to(delivery.receiver);
+    const Id site = next.nodes.at(delivery.receiver).site;
+    if (!delivery.is_window_set || before == nullptr) continue;
+    const Duration way = std::max(farthest(running, was, site), farthest(next, output, site));
+    require(
+        delivery.window > way,
+        fmt::format("{} would come from {:.0f} ms away as it moves, and {} has a window of {:.0f}; lengthen "
+                    "window_ms, or take it out",
+                    output.name, to_ms(way), next.name_of(delivery.receiver), to_ms(delivery.window)));
+  }
+}
+
+/// A router keeps the workers that it began with, which for an idle one are few.
+void check_newcomers(const Show& running, const Show& next, const Production& was,
+                     const Production& production) {
+  if (was.routers == production.routers) return;
+  const std::map<Id, int> needed = workers_needed(next, Sizing::kFewestPorts);
+  const auto workers_at = [&](Id router) { return running.nodes.at(router).workers; };
+  const int before = workers_at(std::ranges::max(was.routers, {}, workers_at));
+  for (const Id id : production.routers) {
+    const NodeConfig& router = next.nodes.at(id);
+    const int least = std::min(needed.at(id), before);
+    require(router.workers >= least || std::ranges::count(was.routers, id) > 0,
+            fmt::format("{} has too few workers for {}; first give it workers = {}, with --restart",
+                        router.name, production.name, least));
+  }
 }
 
 /// Two routers keep a production on air, and fill the third's store.
 void check_restarts(const Show& running, const Show& next, const Production& production) {
   std::vector<std::string> causes;
   for (const Id router : production.routers) {
-    if (auto cause = restart_cause(running, running.nodes.at(router), next)) causes.push_back(*cause);
+    if (auto cause = restart_cause(running.nodes.at(router), next)) causes.push_back(*cause);
   }
   require(causes.size() < 2,
           fmt::format("{} needs two of its routers to run on, but {}; change one at a time", production.name,
@@ -130,26 +158,12 @@ void check_successor(const Output& gone, const Output& fresh) {
   }
 }
 
-/// Playout would jump by the difference. A new usual delay is enough to cause it.
-std::optional<std::string> window_change(const Show& running, const NodeConfig& receiver, const Show& next) {
-  for (const auto& [id, output] : next.outputs) {
-    const Output* before = lookup(running.outputs, id);
-    const Delivery* was = before != nullptr ? before->delivery_to(receiver.id) : nullptr;
-    const Delivery* delivery = output.delivery_to(receiver.id);
-    if (was == nullptr || delivery == nullptr || was->window == delivery->window) continue;
-    return fmt::format(
-        "{} must be restarted to change its window from {} ms to {}; {}'s window_ms can keep it",
-        receiver.name, to_ms(was->window), to_ms(delivery->window), next.name_of(output.production));
-  }
-  return std::nullopt;
-}
-
 /// A job may pass to other nodes only if one of them runs all the while. A restart alone is no such change.
 void check_handover(const Show& running, const Show& next, const std::set<Id>& was, const std::set<Id>& now,
                     std::string_view job, std::string_view advice) {
   const auto runs_on = [&](Id id) {
     const NodeConfig* node = lookup(running.nodes, id);
-    return node != nullptr && !restart_cause(running, *node, next);
+    return node != nullptr && !restart_cause(*node, next);
   };
   if (was == now || was.empty() || now.empty() || std::ranges::any_of(now, runs_on)) return;
   const auto names = [](const Show& show, const std::set<Id>& nodes) {
@@ -256,14 +270,15 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
   for (const auto& [id, production] : next.productions) {
     const Production* was = lookup(running.productions, id);
     if (was == nullptr) continue;
-    check_routers(running, *was, production);
-    check_restarts(running, next, production);
+    check_newcomers(running, next, *was, production);
+    check_restarts(running, next, *was);
     if (now) check_delay(next.rate, *was, production, *now);
   }
   for (const auto& [id, output] : next.outputs) {
     const Output* was = lookup(running.outputs, id);
     if (was == nullptr) continue;
     check_output(*was, output);
+    check_windows(running, next, *was, output);
     check_receivers(running, next, *was, output);
   }
   for (const auto& [id, site] : next.sites) {
@@ -276,7 +291,7 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
     }
   }
   if (self == nullptr) return;
-  if (const auto cause = restart_cause(running, *self, next)) throw InputError(*cause);
+  if (const auto cause = restart_cause(*self, next)) throw InputError(*cause);
 }
 
 bool may_use(const Show& show, const Production& production, Id source) {
@@ -325,7 +340,7 @@ void check_numbering(const Show& next, const NodeConfig& was, const NodeConfig& 
   if (!node.api.outputs_may_move) check_numbers(next, node, "outputs", was.api.outputs, node.api.outputs);
 }
 
-std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next) {
+std::optional<std::string> restart_cause(const NodeConfig& node, const Show& next) {
   const NodeConfig* successor = lookup(next.nodes, node.id);
   if (successor == nullptr) return fmt::format("{} is no longer in the show, and must be stopped", node.name);
   // Sockets, listeners and the store are opened once, at the start.
@@ -349,7 +364,7 @@ std::optional<std::string> restart_cause(const Show& running, const NodeConfig& 
   for (const auto& [same, what] : kept) {
     if (!same) return fmt::format("{} must be restarted to change its {}", node.name, what);
   }
-  return window_change(running, node, next);
+  return std::nullopt;
 }
 
 }  // namespace framelock

@@ -19,7 +19,7 @@ void check_numbering(const Show& next, const NodeConfig& was, const NodeConfig& 
 void check_secrets(const Show& running, const Show& next, const NodeConfig& node);
 
 /// Why this node must stop, and perhaps start again, to take up `next`. Empty if a reload will do.
-std::optional<std::string> restart_cause(const Show& running, const NodeConfig& node, const Show& next);
+std::optional<std::string> restart_cause(const NodeConfig& node, const Show& next);
 
 /// Whether it is a camera or sound of one of the production's venues.
 bool may_use(const Show& show, const Production& production, Id source);

@@ -159,6 +159,7 @@ struct Delivery {
   Id receiver{};
   Duration window{};           ///< From leaving the router to being handed on.
   std::vector<RtpOutput> rtp;  ///< In the same order at a twin.
+  bool is_window_set = false;  ///< Otherwise it follows the replicas.
 };
 
 struct Output {
@@ -197,7 +198,9 @@ struct Production {
   Id id{};
   std::string name;
   Id hub{};
-  std::array<Id, 3> routers{};  ///< Indexed by member.
+  /// Those that have the seats, by place, as far as the node knows (show/seats.h). In a file that has only
+  /// been read, they are the wanted ones.
+  std::array<Id, 3> routers{};
   std::vector<Id> outputs;
   std::vector<Id> venues;  ///< Whose cameras it may use.
   /// Cameras that are always warm, which saves a round trip to the venue in each cut to one. None by default,
@@ -212,8 +215,10 @@ struct Production {
   /// If its routers share a hub, receivers there may play frames that are not committed.
   bool leases = false;
   std::vector<Salvo> salvos;
+  std::array<Id, 3> wanted = routers;  ///< The file's routers. The seats move to these.
   /// Routers that may take the seat of a dead one, the best first.
   std::vector<Id> spares;
+  bool are_spares_named = false;  ///< Otherwise each stands in only within its own hub.
   /// Counts the files that have added productions, up to its own. One that is added again is another.
   std::uint64_t added = 1;
 
@@ -255,7 +260,10 @@ struct Show {
   std::map<Id, OutputFlow> output_flows;
   std::map<Id, Production> productions;
   std::array<Id, 3> catalogue{};  ///< The routers that agree on which version is in force.
+  // As in Production.
+  std::array<Id, 3> wanted_catalogue{};
   std::vector<Id> catalogue_spares;
+  bool are_catalogue_spares_named = false;
   /// What panels call a venue, camera, sound, production or output, by its full name, where the file says.
   /// Longest first.
   std::map<std::string, std::vector<std::string>> labels;

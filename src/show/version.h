@@ -23,6 +23,7 @@ struct Approval {
   Signature signature{};
   /// The catalogue is to start again on the file's routers, whatever has become of it. Nobody is asked.
   bool orders_catalogue = false;
+  bool is_forced = false;  ///< It may remove routers that hold a production.
 
   bool operator==(const Approval&) const = default;
 };

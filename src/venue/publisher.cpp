@@ -1,6 +1,7 @@
 #include "venue/publisher.h"
 
 #include "plan/budget.h"
+#include "show/seats.h"
 
 namespace framelock {
 namespace {
@@ -74,7 +75,7 @@ void Publisher::take_show(MonoTime now) {
     for (const Id venue : node_.self().venues) {
       if (!uses(production, venue)) continue;
       least_slack_ = std::min(least_slack_, latency_allowed(node_.show(), production, venue));
-      for (const Id router : production.routers) {
+      for (const Id router : possible_routers(production)) {
         const auto& neighbours = node_.show().sites.at(node_.show().nodes.at(router).site).routers;
         routers_.insert(neighbours.begin(), neighbours.end());
       }

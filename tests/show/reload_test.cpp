@@ -62,14 +62,22 @@ TEST(Reload, OnlyTheRouterThatMovesMustRestart) {
   EXPECT_EQ(verdict(small_show(), moved, "london/r2"), "london/r2 must be restarted to change its addresses");
 }
 
-TEST(Reload, AReceiverMustRestartToChangeItsWindow) {
+TEST(Reload, AReceiverChangesItsWindowOnAir) {
   const std::string slower = three_hub_show() + "[network]\ndelay_ms = 90";
-  EXPECT_EQ(verdict(three_hub_show(), slower, "london/r1"), kAccepted);
-  EXPECT_EQ(verdict(three_hub_show(), slower, "madrid/receiver"), kAccepted);
-  EXPECT_THAT(verdict(three_hub_show(), slower, "london/receiver"),
-              HasSubstr("london/receiver must be restarted to change its window from 110 ms to 120"));
-  const std::string pinned = replaced(slower, "outputs = 3", "outputs = 3\nwindow_ms = { london = 110 }");
-  EXPECT_EQ(verdict(three_hub_show(), pinned, "london/receiver"), kAccepted);
+  for (const char* node : {"london/r1", "madrid/receiver", "london/receiver"})
+    EXPECT_EQ(verdict(three_hub_show(), slower, node), kAccepted);
+}
+
+TEST(Reload, AProductionMovesUnlessAWindowThatIsSetWouldBeTooShortOnTheWay) {
+  const auto with_window = [](const std::string& show, int ms) {
+    return replaced(show, "outputs = 3", fmt::format("outputs = 3\nwindow_ms = {}", ms));
+  };
+  EXPECT_EQ(verdict(small_show(), three_hub_show()), kAccepted);
+  EXPECT_THAT(verdict(small_show(), with_window(three_hub_show(), 80)),
+              HasSubstr("would come from 80 ms away as it moves, and london/receiver has a window of 80"));
+  EXPECT_EQ(verdict(small_show(), with_window(three_hub_show(), 100)), kAccepted);
+  const std::string back = replaced(three_hub_show(), "outputs = 3", "outputs = 3\nsurvive = \"router\"");
+  EXPECT_THAT(verdict(three_hub_show(), with_window(back, 10)), HasSubstr("would come from 80 ms away"));
 }
 
 TEST(Reload, AVenuesGatewaysChangeOnlyWhileOneOfThemRunsOn) {
@@ -121,11 +129,6 @@ TEST(Reload, ARefusalGivesTheLineThatMakesTheChangeAcceptable) {
   const std::string busier = replaced(small_show(), "cameras = 4", "cameras = 20");
   EXPECT_THAT(verdict(small_show(), busier), HasSubstr("give it workers = 1"));
   EXPECT_EQ(verdict(small_show(), replaced(busier, "cameras = 20", "cameras = 20\nworkers = 1")), kAccepted);
-
-  const std::string pin = R"(routers = ["london/r1", "london/r2", "london/r3"])";
-  EXPECT_THAT(verdict(small_show(), three_hub_show()), HasSubstr(pin));
-  EXPECT_EQ(verdict(small_show(), replaced(three_hub_show(), "outputs = 3", "outputs = 3\n" + pin)),
-            kAccepted);
 }
 
 TEST(Reload, GivesNewStoresToOneRouterAtATime) {

@@ -132,6 +132,7 @@ TEST_F(Versions, DifferInWordsThatNameThingsAndKeys) {
   EXPECT_THAT(difference(moved),
               ElementsAre("adds hub oslo", "adds router oslo/r1", "adds receiver oslo/receiver",
                           "adds desk oslo/desk", "moves world from london/r3 to oslo/r1",
+                          "moves the catalogue from london/r3 to oslo/r1",
                           R"(changes hub london: router 2: address from "10.2.1.2:7000" to "10.2.1.9:7000")",
                           R"(sets production world: routers = ["london/r1", "london/r2", "oslo/r1"])",
                           "takes out production world: delay_ms = 300"));

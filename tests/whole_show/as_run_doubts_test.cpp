@@ -518,7 +518,8 @@ class MovedProduction : public PastProduction {
     const auto& routers = studio.show->sites.at(id_of("a")).routers;
     for (const Id router : routers) kill(studio, studio.show->name_of(router));
     for (const Id router : routers) {
-      // With a schedule from an earlier line-up, it would wait to be started by hand.
+      // It begins afresh on the file's routers, as if by an order.
+      studio.cluster.disk(router).contents.records.put("show/seats", std::nullopt);
       studio.cluster.disk(router).contents.schedules.erase(early.id);
       if (with_old_routers || std::ranges::count(early.routers, router) == 0)
         start(studio, studio.show->name_of(router), show);
@@ -698,26 +699,6 @@ TEST_F(MoveToNewMachines, NothingIsMissedIfTheStoresMoveWithIt) {
     disk_of(studio, new_routers.at(place)).contents = disk_of(studio, kRouters.at(place)).contents;
   start_on(moved(false));
   expect_whole(studio, 1, annas);
-}
-
-TEST_F(MoveToNewMachines, AStayAfterTheLogWasHandedOnIsMissedToo) {
-  const auto stay = [&](const ShowPtr& show, std::span<const std::string> routers) {
-    for (const Id router : studio.show->sites.at(id_of("a")).routers)
-      kill(studio, studio.show->name_of(router));
-    for (const std::string& router : routers) start(studio, router, show);
-    start_desks(show);
-    studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
-    studio.world.run_for(70s);
-  };
-  const std::array<std::string, 6> all{"a/r1", "a/r2", "a/r3", "a/r4", "a/r5", "a/r6"};
-  stay(moved(true), all);
-  stay(studio.show, kRouters);
-  studio.shown(studio.press(Take{to(4)}).frame);
-  stay(moved(true), new_routers);
-  expect_doubted(studio);
-  stay(moved(true), all);
-  stay(moved(false), new_routers);
-  expect_whole(studio, 2, annas);
 }
 
 TEST_F(MoveToNewMachines, StoresUnderNewNamesDoNotStandForALogThatTheyNeverHad) {

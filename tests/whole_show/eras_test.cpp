@@ -146,6 +146,7 @@ class Eras : public testing::Test {
   }
   /// Only that production's part of each.
   void lose_schedules(const Names& routers) {
+    studio.world.run_for(200ms);  // An answer waits for only two of the disks.
     stop(studio, kRouters);
     for (const std::string& router : routers)
       studio.cluster.disk(id_of(router)).contents.schedules.erase(kHome);
@@ -385,7 +386,7 @@ TEST_F(ErasWithSpares, RoutersThatWereOrderedAwayFollowTheNewShowThoughTheyMadeV
         ApplyResult::kApplied);
   ASSERT_EQ(order_away().result, ApplyResult::kApplied);
   studio.world.run_for(8s);
-  EXPECT_THAT(alarms(studio, "a/r4", "start_needs_order"), HasSubstr("new to the production"));
+  EXPECT_THAT(alarms(studio, "a/r4", "start_needs_order"), HasSubstr("which do not answer"));
   order(studio);
   expect_afresh();
   give_work();
@@ -403,7 +404,7 @@ TEST_F(ErasWithSpares, AFileThatNamesThreeOtherRoutersIsNoFirstStart) {
   give_work();
   ASSERT_EQ(apply_text(studio, on_other_routers(), Insistence::kOffAir).result, ApplyResult::kApplied);
   studio.world.run_for(8s);
-  EXPECT_NE(on_air(studio), "v1/cam1");
+  expect_all_kept();
 }
 
 }  // namespace

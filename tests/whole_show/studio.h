@@ -29,16 +29,19 @@ struct Studio {
   explicit Studio(const std::string& events = "", const std::string& more_productions = "", double mbps = 0.1,
                   int sound_channels = 0, const std::string& more_venues = "", const std::string& links = "",
                   int routers = 3, bool founded = true)
-      : drill(drill::parse_drill(
-            fmt::format("video = {{ mbps = {}, sound_channels = {} }}", mbps, sound_channels) + R"(
+      : Studio(drill::parse_drill(
+                   fmt::format("video = {{ mbps = {}, sound_channels = {} }}", mbps, sound_channels) + R"(
           venue = [{ name = "v1", cameras = 4 })" +
-            more_venues + R"(]
+                   more_venues + R"(]
           hub = [{ name = "a", routers = )" +
-            std::to_string(routers) + R"( }, { name = "b", routers = 0 }]
+                   std::to_string(routers) + R"( }, { name = "b", routers = 0 }]
           network = { delay_ms = 40, loss = 0 }
           production = [{ name = "home", outputs = 1 })" +
-            more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]")),
-        is_founded(founded) {
+                   more_productions + "]\nevent = [" + events + "]\nlink = [" + links + "]"),
+               founded) {}
+
+  /// Any drill that has a production "home".
+  explicit Studio(drill::Drill played, bool founded = true) : drill(std::move(played)), is_founded(founded) {
     spdlog::set_level(spdlog::level::off);
     world.run_for(2s);
     cluster.start_events();

@@ -1,10 +1,16 @@
 #include "router/catalogue/era_caller.h"
 
+#include "show/seats.h"
+
 namespace framelock {
 namespace {
 
 /// A router that is still waiting asks far more often.
 constexpr Duration kHeardFor = 1s;
+
+bool may_start(const Production& production, Id router) {
+  return is_among(production.routers, router) || is_among(production.wanted, router);
+}
 
 Era era_of(const catalogue::State& state, Id production) {
   const Era* era = lookup(state.eras, production);
@@ -16,8 +22,7 @@ Era era_of(const catalogue::State& state, Id production) {
 std::optional<EraReply> EraCaller::hear(MonoTime now, const Show& show, const catalogue::State& state,
                                         Id router, const EraRequest& request) {
   const Production* production = lookup(show.productions, request.production);
-  if (production == nullptr || production->added != request.added ||
-      std::ranges::count(production->routers, router) == 0)
+  if (production == nullptr || production->added != request.added || !may_start(*production, router))
     return std::nullopt;
   gatherings_[production->id].routers[router] = {request, now};
   const Era era = era_of(state, production->id);
@@ -29,7 +34,7 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
   Gathering& gathering = gatherings_[production.id];
   std::erase_if(gathering.routers, [&](const auto& each) {
     return each.second.at < now - kHeardFor || each.second.request.added != production.added ||
-           std::ranges::count(production.routers, each.first) == 0;
+           !may_start(production, each.first);
   });
   std::uint64_t latest = era_of(state, production.id).number;
   std::uint64_t drawn_for = 0;
@@ -48,7 +53,7 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
   const bool is_due = (is_ordered || is_first_start) && gathering.routers.size() >= needed;
   gathering.due_since = is_due ? std::min(gathering.due_since, now) : kNever;
   // Another of the catalogue's routers may have called for a later one.
-  return is_due ? std::max({latest + 1, first_era(production.added), drawn_for}) : 0;
+  return is_due ? std::max({latest + 1, least_era(production.added, state.version), drawn_for}) : 0;
 }
 
 std::vector<catalogue::Entry> EraCaller::entries(MonoTime now, const Show& show,
@@ -62,7 +67,9 @@ std::vector<catalogue::Entry> EraCaller::entries(MonoTime now, const Show& show,
   });
   for (const auto& [id, gathering] : gatherings_) {
     const Production& production = show.productions.at(id);
-    Era era{call(now, production, state), production.routers};
+    Era era{call(now, production, state)};
+    era.routers =
+        starters_of(production, [&asking = gathering.routers](Id router) { return asking.contains(router); });
     std::size_t tickets = 0;
     for (std::size_t place = 0; era.number != 0 && place < era.routers.size(); ++place) {
       const Heard* heard = lookup(gathering.routers, era.routers.at(place));

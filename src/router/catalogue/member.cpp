@@ -25,44 +25,34 @@ CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, MonoTime no
   recall_era(store, catalogue::kId, member_);
 }
 
-void CatalogueMember::on_show() {
-  production_ = {.id = catalogue::kId, .routers = node_.show().catalogue};
-  usual_hops_ = schedule::usual_hops(node_.show(), production_);
-}
-
-bool CatalogueMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
-  if (std::ranges::count(production_.routers, from) == 0) return false;
-  member_.receive(now, from, report);
-  return true;
+void CatalogueMember::on_show(MonoTime now) {
+  production_ = catalogue_of(node_.show());
+  usher_.on_show(now, production_);
 }
 
 Ticket CatalogueMember::begin_era(std::uint64_t number, const std::optional<Era>& era) {
   if (member_.ledger().generation.era >= number && member_.ledger().do_tickets_count()) return kNoTicket;
   member_.draw_ticket(number);
-  if (era && era->number == number && era->routers == production_.routers)
+  if (era && era->number == number && era->routers == production_.wanted)
     learn_era(records_, catalogue::kId, member_, *era);
   return member_.papers().drawn.era == number ? member_.drawn_ticket().value_or(kNoTicket) : kNoTicket;
 }
 
 MonoTime CatalogueMember::poll(MonoTime now) {
-  const schedule::PerMember<Id> routers = member_.routers(production_.routers);
-  for (int place = 0; place < schedule::kMembers; ++place) {
-    if (routers.at(place) == node_.self().id) continue;
-    node_.keep(now, routers.at(place), Attention::kSteady);
-    links_.at(place) = measure_hop(links_.at(place), node_.link(now, routers.at(place)));
-  }
   if (saver_.take_finished()) member_.saved();
-  schedule::Conditions conditions = conditions_of(node_, now, production_, catalogue::kRate);
+  schedule::Conditions conditions = usher_.conditions(now, [&]() -> std::string {
+    const bool has_version = is_settled(now) && node_.versions().published_number() == state().version;
+    return has_version ? "" : node_.self().name + " lacks the newest version";
+  });
   conditions.lead = kLead;
-  conditions.links = links_;
-  conditions.usual = usual_hops_;
   schedule::Effects effects = member_.poll(now, conditions);
+  usher_.announce(now);
   for (const auto& report : effects.reports)
     node_.send(now, report.to, Topic::kSchedule, report, Haste::kPrompt);
   if (effects.save) saver_.start(catalogue::kId, std::move(*effects.save));
   // Nothing in its state has a date, so clocks that were ahead leave nothing in doubt.
   if (member_.doubt() == schedule::Doubt::kAhead) member_.give_order();
-  if (is_running(now)) ran_at_ = now;
+  if (is_running(now) || (!usher_.is_seated() && usher_.is_running(now))) ran_at_ = now;
   return std::min(effects.wake, now + 100ms);
 }
 
@@ -70,6 +60,7 @@ CommandBatch CatalogueMember::batch_for(FrameNumber tick) {
   CommandBatch batch;
   if (!is_superseded() && (offered_ <= member_.committed() || offered_ > tick)) batch.catalogue = entries_();
   if (!batch.empty()) offered_ = tick;
+  usher_.offer(batch);
   return batch;
 }
 
@@ -91,8 +82,9 @@ ShowTime CatalogueMember::time_of(FrameNumber tick) { return catalogue::kRate.ca
 
 void CatalogueMember::add_status(MonoTime now, Status& status) const {
   status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);
+  usher_.add_status(now, status);
   if (now <= ran_at_ + kAlarmAfter) return;
-  if (member_.needs_order()) {
+  if (member_.needs_order() || usher_.is_stranded(now)) {
     status.alarm(
         "start_needs_order", std::string(catalogue::kName),
         "The catalogue's routers that are here have disks that do not vouch for each other, so the show "

@@ -2,7 +2,7 @@
 
 #include "node/node.h"
 #include "router/production/saver.h"
-#include "schedule/member.h"
+#include "router/usher.h"
 
 namespace framelock {
 
@@ -15,9 +15,9 @@ class CatalogueMember {
   /// chance.
   CatalogueMember(Node& node, schedule::Store& store, MonoTime now, Entries entries);
 
-  void on_show();
-  /// False if the sender is not one of the catalogue's other routers.
-  bool on_report(MonoTime now, Id from, const schedule::Report& report);
+  void on_show(MonoTime now);
+  Usher& usher() { return usher_; }
+  bool is_saving() const { return saver_.busy(); }
   /// Draws a ticket for that era, unless it has run, and founds it once `era` has come. Gives the ticket when
   /// that is on disk.
   Ticket begin_era(std::uint64_t number, const std::optional<Era>& era);
@@ -41,10 +41,9 @@ class CatalogueMember {
   schedule::Member member_;
   Saver saver_;
   Production production_;
-  schedule::Hops usual_hops_{};
-  schedule::PerMember<schedule::Hop> links_;
   FrameNumber offered_ = schedule::kNoTick;  ///< The last tick in which it put entries.
   MonoTime ran_at_;
+  Usher usher_{node_, member_, catalogue::kRate, Attention::kSteady, ran_at_};
 };
 
 }  // namespace framelock

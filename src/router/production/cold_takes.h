@@ -37,8 +37,10 @@ class ColdTakes {
   static constexpr std::size_t kMostTakes = 12;
   static constexpr Duration kBurstSpan = 375ms;
 
-  ColdTakes(Node& node, const CameraOutlook& outlook, const schedule::Member& member, int place)
-      : node_(node), outlook_(outlook), member_(member), place_(place) {}
+  ColdTakes(Node& node, const CameraOutlook& outlook, const schedule::Member& member)
+      : node_(node), outlook_(outlook), member_(member) {}
+
+  void take_place(int place) { place_ = place; }
 
   void note_take(MonoTime now, bool is_in_burst_at_desk) {
     arrivals_.push_back(now);
@@ -98,7 +100,7 @@ class ColdTakes {
   Node& node_;
   const CameraOutlook& outlook_;
   const schedule::Member& member_;
-  int place_;
+  int place_ = 0;
   std::map<CommandKey, Wait> waits_;
   boost::circular_buffer<MonoTime> arrivals_{kMostTakes + 1};  ///< Of the last takes.
   MonoTime burst_until_ = MonoTime::min();

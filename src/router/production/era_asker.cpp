@@ -1,5 +1,7 @@
 #include "router/production/era_asker.h"
 
+#include "node/seatings.h"
+
 namespace framelock {
 namespace {
 
@@ -11,8 +13,15 @@ constexpr Duration kOrderLasts = 15s;
 
 }  // namespace
 
-EraAsker::EraAsker(Node& node, Records& records, schedule::Member& member, Id production, MonoTime now)
-    : node_(node), records_(records), member_(member), id_(production), ask_at_(now), doubted_since_(now) {
+EraAsker::EraAsker(Node& node, Records& records, schedule::Member& member, const Usher& usher, Id production,
+                   MonoTime now)
+    : node_(node),
+      records_(records),
+      member_(member),
+      usher_(usher),
+      id_(production),
+      ask_at_(now),
+      doubted_since_(now) {
   recall_era(records, production, member);
 }
 
@@ -20,6 +29,7 @@ void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
   if (std::ranges::count(node_.show().catalogue, router) == 0) return;
   heard_at_ = now;
   learn_era(records_, id_, member_, reply.era);
+  node_.seatings().learn(id_, {.era = reply.era.number, .routers = reply.era.routers});
   if (reply.called <= member_.papers().era) return;
   member_.draw_ticket(reply.called);
   doubted_since_ = now;
@@ -34,6 +44,8 @@ void EraAsker::order(MonoTime now) {
 }
 
 bool EraAsker::needs_order(MonoTime now) const {
+  if (usher_.is_stranded(now)) return true;
+  if (!usher_.is_seated()) return false;  // The routers that have the schedule can tell.
   const bool has_run = member_.ledger().generation.era >= first_era(node_.show().productions.at(id_).added);
   return member_.needs_order() && (has_run || now >= doubted_since_ + kDoubtSettles);
 }
@@ -42,7 +54,7 @@ bool EraAsker::hears_catalogue(MonoTime now) const { return heard_at_ > now - 1s
 
 MonoTime EraAsker::poll(MonoTime now) {
   if (!member_.needs_order()) doubted_since_ = now;
-  if (member_.joined() && !member_.needs_order()) {
+  if (usher_.is_running(now) && !member_.needs_order()) {
     ordered_until_ = MonoTime::min();
     return kNever;
   }

@@ -2,13 +2,15 @@
 
 #include "catalogue/messages.h"
 #include "router/member_wiring.h"
+#include "router/usher.h"
 
 namespace framelock {
 
-/// While a router is out of its production's schedule, keeps the catalogue told, in case a new era is due.
+/// While a production's schedule does not run, keeps the catalogue told, in case a new era is due.
 class EraAsker {
  public:
-  EraAsker(Node& node, Records& records, schedule::Member& member, Id production, MonoTime now);
+  EraAsker(Node& node, Records& records, schedule::Member& member, const Usher& usher, Id production,
+           MonoTime now);
 
   void hear(MonoTime now, Id router, const EraReply& reply);
   /// An engineer's order. It does nothing unless one is needed.
@@ -23,6 +25,7 @@ class EraAsker {
   Node& node_;
   Records& records_;
   schedule::Member& member_;
+  const Usher& usher_;
   Id id_;
   MonoTime ask_at_;
   MonoTime heard_at_ = MonoTime::min();

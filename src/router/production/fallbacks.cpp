@@ -55,10 +55,8 @@ void Fallbacks::review(MonoTime now, const Production& production, std::span<con
 
 bool Fallbacks::on_sightings(MonoTime now, const Production& production, Id from,
                              const SightingsMessage& message) {
-  if (std::ranges::count(production.routers, from) == 0 ||
-      message.members.size() != production.routers.size())
-    return false;
-  if (node_.timebase().locked)
+  if (message.members.size() != production.routers.size()) return false;
+  if (node_.timebase().locked && std::ranges::count(production.routers, from) > 0)
     watch_.hear(production.first_due_from(node_.show().rate, node_.timebase().show(now + kReplicaSilence)),
                 message);
   return true;

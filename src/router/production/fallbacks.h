@@ -8,13 +8,15 @@ namespace framelock {
 /// Joins one production's FallbackWatch to the router's links, clock and commands.
 class Fallbacks {
  public:
-  Fallbacks(Node& node, CameraOutlook& outlook, const schedule::Member& member, int place)
-      : node_(node), outlook_(outlook), member_(member), place_(place), watch_(place) {}
+  Fallbacks(Node& node, CameraOutlook& outlook, const schedule::Member& member)
+      : node_(node), outlook_(outlook), member_(member) {}
+
+  void take_place(int place) { watch_ = FallbackWatch(place_ = place); }
 
   /// Takes what became of the router's latest frames, and adds any fallbacks that are due to `commands`.
   void review(MonoTime now, const Production& production, std::span<const SendOutcome> outcomes,
               PendingCommands& commands);
-  /// False if the sender is not one of the production's routers.
+  /// False if it makes no sense.
   bool on_sightings(MonoTime now, const Production& production, Id from, const SightingsMessage& message);
   void add_status(MonoTime now, const Production& production, Status& status) const;
 
@@ -26,8 +28,8 @@ class Fallbacks {
   Node& node_;
   CameraOutlook& outlook_;
   const schedule::Member& member_;
-  int place_;
-  FallbackWatch watch_;
+  int place_ = 0;
+  FallbackWatch watch_{place_};
   std::uint64_t sequence_ = 0;
 };
 

@@ -15,7 +15,8 @@ void Leasing::on_show(const Production& production) {
   production_ = &production;
   recipients_.clear();
   const Show& show = node_.show();
-  if (routers_at(show, production, node_.self().site).size() != production.routers.size()) return;
+  may_lease_ = production.leases &&
+               routers_at(show, production, node_.self().site).size() == production.routers.size();
   for (const Id output : production.outputs) {
     for (const Delivery& delivery : show.outputs.at(output).deliveries) {
       if (show.nodes.at(delivery.receiver).site != node_.self().site) continue;
@@ -36,10 +37,11 @@ void Leasing::poll(MonoTime now) {
   }
 
   const schedule::TickRange ticks = member_.airable();
-  if (ticks.empty() || !node_.timebase().locked || std::exchange(leased_, ticks.last) == ticks.last) return;
-  // Copies that were sent ahead before a reload ended the leases still need a word on what was decided.
-  if (!production_->leases && first_unleased_frame(state.leases, state.rate, ticks.last) == ticks.last)
-    return;
+  if (ticks.empty() || !node_.timebase().locked || leased_ == ticks.last) return;
+  const FrameNumber told = std::exchange(leased_, ticks.last);
+  // Copies that were sent ahead before a reload or a move ended the leases still need a word on what was
+  // decided.
+  if (!may_lease_ && first_unleased_frame(state.leases, state.rate, told) == told) return;
   for (const auto& [receiver, recipient] : recipients_) {
     node_.keep(now, receiver, Attention::kActive);
     // It counts back from the tick, since this router's clock or delay may not be the receiver's.
@@ -56,7 +58,7 @@ Holders Leasing::changes_of_holders(MonoTime now) {
   if (now < next_change_) return {};
   std::set<Id> reachable;
   for (const auto& recipient : recipients_) {
-    if (production_->leases && node_.link(now, recipient.first).up) reachable.insert(recipient.first);
+    if (may_lease_ && node_.link(now, recipient.first).up) reachable.insert(recipient.first);
   }
   Holders changes = lessor_.take_changes(member_.state().leases, reachable);
   if (!changes.empty()) next_change_ = now + kBetweenChanges;

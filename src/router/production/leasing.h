@@ -23,7 +23,7 @@ class Leasing {
   void add_status(MonoTime now, Status& status, const Labels& labels) const;
 
  private:
-  /// A receiver in the routers' hub.
+  /// A receiver in this router's hub.
   struct Recipient {
     std::vector<Id> outputs;
     Duration window{};  ///< The longest of theirs.
@@ -32,6 +32,7 @@ class Leasing {
   Node& node_;
   const schedule::Member& member_;
   const Production* production_ = nullptr;
+  bool may_lease_ = false;
   Lessor lessor_;
   std::map<Id, Recipient> recipients_;
   FrameNumber leased_ = schedule::kNoTick;

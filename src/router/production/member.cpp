@@ -33,19 +33,17 @@ std::string explain(schedule::Doubt doubt) {
            "switches, bookings and locks may be only on the third. Start that router, or order a start from "
            "what these two hold.";
   }
-  return "Two routers have empty, damaged, copied or old disks, or are new to the production, so "
-         "acknowledged "
+  return "Two routers have empty, damaged, copied or old disks, so acknowledged "
          "switches may be missing. Restore a disk, or order a start from what is left.";
 }
 
 }  // namespace
 
 ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log,
-                                   MonoTime now, Id production, int place)
+                                   MonoTime now, Id production)
     : node_(node),
       outlook_(outlook),
       id_(production),
-      place_(place),
       began_(now),
       added_(node.show().productions.at(production).added),
       member_(setup_of_member(node, production, node.show().rate,
@@ -53,9 +51,9 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
               load_schedule(store, node.show().productions.at(production))),
       store_(store),
       saver_(store, node.host().port(kControlThread)),
-      cold_takes_(node, outlook, member_, place),
+      cold_takes_(node, outlook, member_),
       commands_(node, outlook, member_, leasing_, cold_takes_),
-      fallbacks_(node, outlook, member_, place),
+      fallbacks_(node, outlook, member_),
       watchers_(node, production),
       log_(log) {}
 
@@ -63,30 +61,29 @@ void ProductionMember::on_show(MonoTime now) {
   const Show& show = node_.show();
   production_ = &show.productions.at(id_);
   usual_hops_ = schedule::usual_hops(show, *production_);
+  usher_.on_show(now, *production_);
+  const Routers before = std::exchange(seats_, production_->routers);
+  for (int place = 0; place < schedule::kMembers; ++place) {
+    if (before.at(place) == seats_.at(place)) continue;
+    cold_takes_.hear(place, {});
+    if (seats_.at(place) != node_.self().id) continue;
+    cold_takes_.take_place(place);
+    fallbacks_.take_place(place);
+  }
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
   adopter_.on_show(now);
   cut_list_expires_ = 0;
 }
 
-bool ProductionMember::on_report(MonoTime now, Id from, const schedule::Report& report) {
-  if (std::ranges::count(production_->routers, from) == 0) return false;
-  member_.receive(now, from, report);
-  return true;
-}
-
-bool ProductionMember::on_in_hand(Id from, InHandMessage message) {
-  for (const int peer : schedule::peers_of(place_)) {
-    if (production_->routers.at(peer) != from) continue;
-    cold_takes_.hear(peer, std::move(message.takes));
-    return true;
-  }
-  return false;
+void ProductionMember::on_in_hand(Id from, InHandMessage message) {
+  if (const auto* seat = std::ranges::find(seats_, from); seat != seats_.end())
+    cold_takes_.hear(static_cast<int>(seat - seats_.begin()), std::move(message.takes));
 }
 
 void ProductionMember::on_submission(MonoTime now, Id from, const Submission& submission) {
   // Without show time it can neither judge a command nor close a slot.
-  if (node_.timebase().locked) commands_.add(now, *production_, from, submission);
+  if (node_.timebase().locked && usher_.is_seated()) commands_.add(now, *production_, from, submission);
 }
 
 void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest& inquiry) {
@@ -100,22 +97,17 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
 MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   now_ = now;
   slot_bytes_ = slot_bytes;
-  measure_delays(now);
   if (saver_.take_finished()) member_.saved();
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
-  schedule::Conditions conditions = conditions_of(node_, now, *production_, node_.show().rate);
+  schedule::Conditions conditions = usher_.conditions(now, [this] { return what_it_lacks(); });
   conditions.lead = lead();
-  conditions.links = links_;
-  conditions.usual = usual_hops_;
   schedule::Effects effects = member_.poll(now, conditions);
-  for (const auto& report : effects.reports) {
-    if (std::ranges::count(production_->routers, report.to) > 0)
-      node_.send(now, report.to, Topic::kSchedule, report);
-  }
+  usher_.announce(now);
+  for (const auto& report : effects.reports) node_.send(now, report.to, Topic::kSchedule, report);
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
-  log_.follow(*production_, member_.state(), member_.confirmed());
+  if (usher_.is_seated()) log_.follow(*production_, member_.state(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow();
 
@@ -141,12 +133,22 @@ void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
   store_.put("other-history/" + production_->name, std::move(ledger), {});
 }
 
-void ProductionMember::measure_delays(MonoTime now) {
-  for (const int peer : schedule::peers_of(place_)) {
-    const Id router = production_->routers.at(peer);
-    node_.keep(now, router, Attention::kActive);
-    links_.at(peer) = measure_hop(links_.at(peer), node_.link(now, router));
-  }
+std::string ProductionMember::what_it_lacks() const {
+  if (member_.state().adoption.is_before(node_.show().version)) return "it has yet to adopt the version";
+  return log_.has_whole_log(id_) ? "" : node_.self().name + " lacks part of the as-run log";
+}
+
+std::string ProductionMember::explain_order(MonoTime now) const {
+  const std::vector<Id> away = usher_.out_of_reach(now);
+  const std::string text =
+      away.size() < 2
+          ? explain(member_.doubt())
+          : fmt::format(
+                "It is held by {}, which do not answer. Start them, or order a start on the routers "
+                "that are here, which {}.",
+                list_names(node_.show(), away), loss_by_order(away.size()));
+  return text +
+         (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer.");
 }
 
 Duration ProductionMember::lead() const {
@@ -171,7 +173,9 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   if (settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
-    batch.follows_another_log = log_.follows_another_log(id_) && !member_.state().log.follows_another_log;
+    batch.follows_another_log =
+        usher_.is_seated() && log_.follows_another_log(id_) && !member_.state().log.follows_another_log;
+    usher_.offer(batch);
     if (!batch.empty()) settings_offered_ = tick;
   }
   adopter_.offer(now_, lead(), leaving(now_), tick, batch);
@@ -238,6 +242,11 @@ void ProductionMember::update_cut_list(bool standby_changed) {
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {
   const std::string& name = production_->name;
+  if (!usher_.is_seated()) {
+    if (era_asker_.needs_order(now)) status.alarm("start_needs_order", name, explain_order(now));
+    return;
+  }
+  usher_.add_status(now, status);
   const Labels labels{{"production", name}};
   const schedule::MemberCounters& counters = member_.counters();
   // Whoever restarts the routers in turn waits for this, and then stops the replica that has the stills.
@@ -255,8 +264,10 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   leasing_.add_status(now, status, labels);
   if (on_time(now)) fallbacks_.add_status(now, *production_, status);
   if (on_time(now)) add_source_alarms(node_.show(), member_.state(), leaving(now), status);
-  for (const int peer : schedule::peers_of(place_)) {
-    if (!links_.at(peer).up || !member_.hops().is_beyond_limit(schedule::third_of(place_, peer))) continue;
+  for (const int peer : schedule::peers_of(member_.place())) {
+    if (!node_.link(now, seats_.at(peer)).up ||
+        !member_.hops().is_beyond_limit(schedule::third_of(member_.place(), peer)))
+      continue;
     status.alarm("router_slow", node_.show().name_of(production_->routers.at(peer)),
                  "The way to this router is far slower than usual, so " + name + " does not wait for it.");
   }
@@ -288,10 +299,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   } else if (member_.doubt() == schedule::Doubt::kAhead) {
     status.alarm("schedule_ahead", name, explain(member_.doubt()));
   } else if (era_asker_.needs_order(now)) {
-    status.alarm(
-        "start_needs_order", name,
-        explain(member_.doubt()) +
-            (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer."));
+    status.alarm("start_needs_order", name, explain_order(now));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name, "This router is waiting for the production's other routers.");
   } else if (is_ahead(now)) {

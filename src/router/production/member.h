@@ -16,18 +16,14 @@ namespace framelock {
 class ProductionMember {
  public:
   ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log, MonoTime now,
-                   Id production, int place);
-
-  /// This router's index among the production's three.
-  int place() const { return place_; }
+                   Id production);
 
   /// As in Production.
   std::uint64_t added() const { return added_; }
 
   void on_show(MonoTime now);
-  /// False if the sender is not one of the production's other routers.
-  bool on_report(MonoTime now, Id from, const schedule::Report& report);
-  bool on_in_hand(Id from, InHandMessage message);
+  Usher& usher() { return usher_; }
+  void on_in_hand(Id from, InHandMessage message);
   void on_submission(MonoTime now, Id from, const Submission& submission);
   void on_view_request(MonoTime now, Id desk, const ViewRequest& inquiry);
   void on_tally_request(MonoTime now, Id gateway, const TallyRequest& request) {
@@ -39,7 +35,7 @@ class ProductionMember {
     return fallbacks_.on_sightings(now, *production_, from, message);
   }
   void on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes) {
-    fallbacks_.review(now, *production_, outcomes, commands_);
+    if (usher_.is_seated()) fallbacks_.review(now, *production_, outcomes, commands_);
   }
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
   MonoTime poll(MonoTime now, std::size_t slot_bytes);
@@ -47,12 +43,14 @@ class ProductionMember {
   void add_status(MonoTime now, Status& status) const;
 
   bool has_commands() const { return !commands_.empty(); }
+  bool is_saving() const { return saver_.busy(); }
   bool replaced() const { return member_.replaced(); }
   const CutList& cut_list() const { return cut_list_; }
 
  private:
   void keep_other_history(MonoTime now, Buffer ledger);
-  void measure_delays(MonoTime now);
+  std::string what_it_lacks() const;
+  std::string explain_order(MonoTime now) const;
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
   bool is_ahead(MonoTime now) const;
@@ -64,13 +62,13 @@ class ProductionMember {
   Node& node_;
   const CameraOutlook& outlook_;
   Id id_;
-  int place_;
   MonoTime began_;
   std::uint64_t added_;
   schedule::Member member_;
   schedule::Store& store_;
   Saver saver_;
-  EraAsker era_asker_{node_, store_, member_, id_, began_};
+  Usher usher_{node_, member_, node_.show().rate, Attention::kActive, began_};
+  EraAsker era_asker_{node_, store_, member_, usher_, id_, began_};
   Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;
@@ -84,7 +82,7 @@ class ProductionMember {
   const Production* production_ = nullptr;
   schedule::Hops usual_hops_{};
 
-  schedule::PerMember<schedule::Hop> links_;
+  Routers seats_{};
   MonoTime now_;                                      ///< Of the poll that is under way.
   std::size_t slot_bytes_ = 0;                        ///< Likewise.
   FrameNumber settings_offered_ = schedule::kNoTick;  ///< The last tick in which it put a lead or holders.

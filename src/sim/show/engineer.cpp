@@ -17,6 +17,7 @@ ShowFile Engineer::approve(const Version& in_force, std::string text, Insistence
   ShowFile file = pack_show_text(std::move(text), &in_force.file);
   file.approval = {.follows = in_force.number, .is_off_air = insistence == Insistence::kOffAir, .by = "sim"};
   file.approval.orders_catalogue = insistence == Insistence::kOrderCatalogue;
+  file.approval.is_forced = insistence >= Insistence::kForce;
   if (insistence < Insistence::kForce)
     file.approval.asked = productions_to_ask(*read(in_force), *read_show({.file = file}));
   sign(file);

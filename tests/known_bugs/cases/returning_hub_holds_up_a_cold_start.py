@@ -1,4 +1,4 @@
-"""Hub h loses power, and its production is moved to hub g. Then g loses power, and h, which has the new file, is back first.
+"""Hub h loses power, and its production is moved to hub g. Then g loses power, and h, which knows nothing of that, is back first.
 
 g should start by itself on its last take. --control brings g back first.
 With --log, g is only paused while h returns, and the log should end with that take. --control then leaves out the pause.
@@ -51,11 +51,12 @@ with Plant(running_in("h")) as show:
     show.wait_live()
     show.take("p/o", "v/cam2")
     show.stop(*H, how=signal.SIGKILL)
-    show.stop()
     show.write(running_in("g"))
-    show.start(*G, *OTHERS)
-    if not wait_for(show.is_live, 8):
-        show.run("start", "p")
+    status, words = show.run("apply", "show.toml")
+    expect("apply says what an order would lose, and gives none", words,
+           status == 1 and "loses the cameras, bookings and locks" in words and not show.is_live())
+    status, words = show.run("apply", "show.toml", "--force")
+    expect("one order starts the catalogue and the production", words, status == 0 and "p is live" in words)
     show.wait_live()
     show.take("p/o", "v/cam3")
     if "--log" in sys.argv:

@@ -1,0 +1,65 @@
+#include "cli/stranding.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "catalogue/state.h"
+
+namespace framelock {
+namespace {
+
+struct Roll {
+  std::set<std::string> answering;
+  std::map<std::string, std::set<std::string>> silent_seats;  ///< By schedule.
+};
+
+Roll call_roll(const DeskClient& desk) {
+  const nlohmann::json status = nlohmann::json::parse(desk.get("/v1/status?metric=seat").body);
+  Roll roll;
+  for (const nlohmann::json& node : status.at("nodes")) {
+    if (node.at("up") == true) roll.answering.insert(node.at("name"));
+  }
+  for (const nlohmann::json& node : status.at("nodes")) {
+    for (const nlohmann::json& seat : node.at("metrics")) {
+      const std::string router = seat.at("labels").at("router");
+      if (!roll.answering.contains(router)) roll.silent_seats[seat["labels"].at("production")].insert(router);
+    }
+  }
+  return roll;
+}
+
+}  // namespace
+
+Stranding find_stranding(const DeskClient& desk, const Show& next) {
+  Roll roll = call_roll(desk);
+  const auto answers = [&](Id router) { return roll.answering.contains(next.name_of(router)); };
+  Stranding stranding;
+  std::vector<Id> others;
+  for (const Id id : next.production_order) {
+    const Production& production = next.productions.at(id);
+    std::ranges::copy_if(production.wanted, std::back_inserter(others), answers);
+    const std::set<std::string>& silent = roll.silent_seats[production.name];
+    if (silent.size() < 2 || std::ranges::count_if(production.wanted, answers) < 2) continue;
+    stranding.productions.push_back(production.name);
+    stranding.losses.push_back(
+        fmt::format("{} is held by {}, which do not answer, so it moves only by an order, which {}",
+                    production.name, fmt::join(silent, " and "), loss_by_order(silent.size())));
+  }
+  const std::set<std::string>& silent = roll.silent_seats[std::string(catalogue::kName)];
+  if (silent.size() < 2) return stranding;
+  stranding.losses.push_back(fmt::format(
+      "the catalogue is held by {}, which do not answer, so it needs an order, which drops any version that "
+      "this desk lacks",
+      fmt::join(silent, " and ")));
+  for (const Id hub : next.hub_order)
+    std::ranges::copy_if(next.sites.at(hub).routers, std::back_inserter(others), answers);
+  Routers& routers = stranding.catalogue.emplace(next.wanted_catalogue);
+  for (const Id other : others) {
+    auto* const dead = std::ranges::find_if_not(routers, answers);
+    if (dead != routers.end() && !is_among(routers, other)) *dead = other;
+  }
+  return stranding;
+}
+
+}  // namespace framelock

@@ -1,0 +1,117 @@
+#include "node/seatings.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "catalogue/state.h"
+#include "node/node.h"
+#include "show/seats.h"
+
+namespace framelock {
+namespace {
+
+constexpr const char* kRecord = "show/seats";
+constexpr Duration kAskAgainAfter = 200ms;
+
+std::uint32_t hash_of(const SeatingTable& table) {
+  const Buffer bytes = encode(table);
+  return table.schedules.empty() ? 0 : XXH32(bytes.data(), bytes.size(), 0);
+}
+
+}  // namespace
+
+Seatings::Seatings(Node& node, Records& records)
+    : node_(node),
+      records_(records),
+      table_(decode<SeatingTable>(records.get(kRecord).value_or(Buffer())).value_or(SeatingTable{})),
+      digest_(hash_of(table_)) {}
+
+void Seatings::on_file(ShowPtr file) {
+  file_ = std::move(file);
+  sources_.clear();  // It has passed over what they said of productions that it lacked.
+  const auto is_over = [&](const auto& each) { return has_ended(each.first, each.second); };
+  if (file_->version != 0 && std::erase_if(table_.schedules, is_over) > 0) save();
+}
+
+bool Seatings::has_ended(Id schedule, const Seating& seating) const {
+  if (schedule == catalogue::kId) return seating.era < catalogue_era_of(file_->version);
+  const Production* production = lookup(file_->productions, schedule);
+  return production == nullptr || seating.era < first_era(production->added);
+}
+
+ShowPtr Seatings::take_show() {
+  have_moved_ = false;
+  std::map<Id, Routers> seats;
+  for (const auto& [id, seating] : table_.schedules) seats[id] = seating.routers;
+  return with_seats(file_, seats);
+}
+
+Seating Seatings::of(Id schedule) const {
+  const Seating* known = lookup(table_.schedules, schedule);
+  return known != nullptr ? *known : Seating{};
+}
+
+void Seatings::learn(Id schedule, const Seating& seating) {
+  const Seating known = of(schedule);
+  if (seating <= known || has_ended(schedule, seating)) return;
+  have_moved_ |= seating.routers != known.routers;
+  table_.schedules[schedule] = seating;
+  save();
+}
+
+void Seatings::save() {
+  digest_ = hash_of(table_);
+  records_.put(kRecord, encode(table_), {});
+}
+
+bool Seatings::has_news_of(MonoTime now, Id router) const {
+  const LinkHealth& link = node_.link(now, router);
+  const Source* source = lookup(sources_, router);
+  return link.up && source != nullptr && source->merged == link.versions.seats;
+}
+
+void Seatings::hear_digest(MonoTime now, Id router, std::uint32_t digest) {
+  Source& source = sources_[router];
+  if (digest == digest_) source.merged = digest;
+  if (source.merged == digest || now < source.ask_from) return;
+  source.ask_from = now + kAskAgainAfter;
+  to_ask_.insert(router);
+}
+
+bool Seatings::on_message(MonoTime now, const Message& message) {
+  if (message.topic == Topic::kSeatingsRequest) {
+    node_.send(now, message.from, Topic::kSeatings, table_, Haste::kPrompt);
+    return true;
+  }
+  const auto theirs = decode<SeatingTable>(message.body);
+  if (!theirs) return false;
+  for (const auto& [id, seating] : theirs->schedules) learn(id, seating);
+  sources_[message.from].merged = hash_of(*theirs);
+  return true;
+}
+
+void Seatings::poll(MonoTime now) {
+  for (const Id router : std::exchange(to_ask_, {}))
+    node_.send(now, router, Topic::kSeatingsRequest, SeatingsRequest{}, Haste::kPrompt);
+}
+
+std::vector<std::string> seats_lost_by(const ShowFile& file, const Show& running) {
+  std::vector<std::string> losses;
+  const auto check = [&](const Production& schedule) {
+    std::vector<Id> removed;
+    // The pins name every node.
+    std::ranges::copy_if(schedule.routers, std::back_inserter(removed),
+                         [&](Id router) { return !file.pins.workers.contains(router); });
+    if (removed.size() < 2) return;
+    losses.push_back(
+        fmt::format("{} is held by {}; give it other routers, and remove these once it has moved",
+                    schedule.name, list_names(running, removed)));
+  };
+  for (const auto& [id, production] : running.productions) {
+    if (file.pins.routers.contains(id) && !file.approval.is_forced) check(production);
+  }
+  check(catalogue_of(running));
+  return losses;
+}
+
+}  // namespace framelock

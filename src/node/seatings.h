@@ -1,0 +1,65 @@
+// Keeps what a node knows of who holds each schedule: on its disk, and up with the routers (docs/moves.md).
+#pragma once
+
+#include <set>
+
+#include "catalogue/seating.h"
+#include "link/message.h"
+#include "node/records.h"
+#include "show/version.h"
+
+namespace framelock {
+
+class Node;
+
+/// Only the node's control thread may use it.
+class Seatings {
+ public:
+  Seatings(Node& node, Records& records);
+
+  /// Forgets the schedules that this version has ended.
+  void on_file(ShowPtr file);
+  /// That version, with the seats laid over it.
+  ShowPtr take_show();
+  /// Whether `take_show` would now give other seats than it last did.
+  bool have_moved() const { return have_moved_; }
+
+  /// Keeps it if it is newer than what is known.
+  void learn(Id schedule, const Seating& seating);
+  /// All zero if nothing is known.
+  Seating of(Id schedule) const;
+  /// For probes. Two nodes that know the same have the same.
+  std::uint32_t digest() const { return digest_; }
+
+  /// Whether it has had all that that router knows.
+  bool has_news_of(MonoTime now, Id router) const;
+  /// That router's probe has this digest.
+  void hear_digest(MonoTime now, Id router, std::uint32_t digest);
+  /// Takes Topic::kSeatingsRequest and kSeatings. False for a message that does not decode.
+  bool on_message(MonoTime now, const Message& message);
+  void poll(MonoTime now);
+
+ private:
+  struct Source {
+    std::optional<std::uint32_t> merged;  ///< The digest of a table of its own that has nothing newer.
+    MonoTime ask_from = MonoTime::min();
+  };
+
+  bool has_ended(Id schedule, const Seating& seating) const;
+  void save();
+
+  Node& node_;
+  Records& records_;
+  ShowPtr file_;
+  SeatingTable table_;
+  std::uint32_t digest_;
+  bool have_moved_ = false;
+  std::map<Id, Source> sources_;
+  std::set<Id> to_ask_;
+};
+
+/// A sentence for each schedule that `file` would leave with fewer than two of its seats' routers. `running`
+/// has the seats.
+std::vector<std::string> seats_lost_by(const ShowFile& file, const Show& running);
+
+}  // namespace framelock
