@@ -8,7 +8,7 @@ Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> rest
     : setup_(std::move(setup)),
       found_damage_(!restored),
       papers_(disk.papers),
-      archive_(disk.papers, found_damage_ ? Custody::kLost : disk.custody),
+      archive_(disk.papers),
       ledger_(std::move(restored).value_or(Ledger{})),
       life_{.process = setup_.draw()} {
   if (found_damage_ || disk.is_copy) papers_.drop_tickets();
@@ -41,6 +41,10 @@ void Member::receive(MonoTime now, Id from, const Report& report) {
     ++counters_.bad_reports;
     return;
   }
+  if (report.has_met_its_clone) {
+    clones_[from] = now;
+    return;
+  }
   const Standing& theirs = report.standing;
   take_note(theirs);
   if (report.seats) check_seats(theirs.generation, *report.seats);
@@ -60,10 +64,9 @@ void Member::receive(MonoTime now, Id from, const Report& report) {
   if (std::ranges::none_of(peers_, has_since_joined)) callers_.hear(now, from, report);
 }
 
-/// Another show's routers count from elsewhere.
 void Member::take_note(const Standing& theirs) {
   papers_.era = std::max(papers_.era, theirs.era);
-  if (theirs.origin == ledger_.origin) papers_.note = std::max(papers_.note, theirs.note);
+  papers_.note = std::max(papers_.note, theirs.note);
 }
 
 /// The new life knows nothing of what the old one said or was told.
@@ -138,7 +141,7 @@ void Member::note_progress() {
 
 Effects Member::poll(MonoTime now, const Conditions& conditions) {
   Effects effects;
-  if (replaced_ || stopped_) return effects;
+  if (replaced_ || stopped_) return last_words(now);
   callers_.expire(now, silence());
   if (is_in_generation_ && must_leave(now)) {
     ++counters_.freezes;
@@ -150,7 +153,7 @@ Effects Member::poll(MonoTime now, const Conditions& conditions) {
     closing_.reset();
     nomination_ = nomination(now, conditions);
     if (!awaits_founders_disks()) effects.wake = vote(now, conditions);
-    if (replaced_ || stopped_) return {};
+    if (replaced_ || stopped_) return last_words(now);
     in_dispute_ = finds_dispute(now);
     note_progress();
     if (!is_seated()) {
@@ -203,7 +206,6 @@ Standing Member::standing(MonoTime now) const {
                     .era = papers_.era,
                     .note = papers_.note,
                     .is_disk_stuck = archive_.is_stuck(now),
-                    .origin = ledger_.origin,
                     .generation = ledger_.generation,
                     .next = ledger_.next,
                     .closing = closing_};

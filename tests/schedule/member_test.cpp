@@ -14,10 +14,25 @@ class MemberTest : public MemberRig {
     const Seat& seat = logic(0).state().seats[member];
     return {.to = node_of(0),
             .standing = {.life = seat.life,
-                         .origin = logic(0).ledger().origin,
                          .generation = logic(0).ledger().generation,
                          .place = static_cast<std::uint8_t>(member),
                          .first = seat.first}};
+  }
+
+  bool gives_up_within(Duration span) {
+    bool gave_up = false;
+    for (; span > 0ns; span -= 2ms) {
+      cluster.pass(2ms);
+      for (const ProcessPtr& sender : cluster.processes()) {
+        for (const Packet& packet : cluster.poll(*sender)) {
+          const Report report = decode<Report>(packet.bytes).value();
+          gave_up |= std::ranges::any_of(
+              report.logs[1], [](const StanceRun& run) { return run.stance.promised >= kGiveUpBallot; });
+          cluster.deliver(packet, *process(packet.to));
+        }
+      }
+    }
+    return gave_up;
   }
 };
 
@@ -77,15 +92,16 @@ TEST_F(MemberTest, TwoEmptyDisksBesideAUsedOneWaitForAnOrder) {
   const std::uint64_t take = press();
   run(100ms);
   ASSERT_TRUE(cluster.pressed(take).answered);
-  logic(1).give_order();  // Too early to count.
   replace(0, {});
   replace(2, {});
   run(2s);
+  logic(1).give_order();  // Only an era issues tickets.
+  run(4s);
   for (int member = 0; member < kMembers; ++member) {
     EXPECT_TRUE(logic(member).needs_order());
     EXPECT_TRUE(logic(member).airable().empty());
   }
-  logic(2).give_order();
+  cluster.call_era();
   run(400ms);
   for (int member = 0; member < kMembers; ++member) {
     EXPECT_TRUE(on_time(member) && !logic(member).needs_order());
@@ -101,15 +117,15 @@ TEST_F(MemberTest, DisksThatMakeNoSenseWaitForAnOrderThroughRestarts) {
     for (int member = 0; member < kMembers; ++member)
       EXPECT_TRUE(logic(member).found_damage() && logic(member).needs_order() && !logic(member).joined());
   }
-  logic(2).give_order();
+  cluster.call_era();
   run(400ms);
   for (int member = 0; member < kMembers; ++member) {
     EXPECT_TRUE(on_time(member));
-    EXPECT_EQ(process(member)->disk->custody, Custody::kKept);
+    EXPECT_TRUE(Ledger::restore(*process(member)->disk));
   }
 }
 
-TEST_F(MemberTest, ADiskFromAnotherShowPutsNobodyOut) {
+TEST_F(MemberTest, AMigratedDiskWithAHigherGenerationPutsNobodyOut) {
   const std::uint64_t take = press();
   run(100ms);
   Ledger rehearsal;
@@ -157,27 +173,21 @@ TEST_F(MemberTest, AHungDiskHoldsUpOnlyARouterThatMayHaveReplacedAnother) {
 
 // Its peers close those slots only once they too have committed the new lead.
 TEST_F(MemberTest, EachRiseOfTheLeadGetsItsOwnTimeToSettle) {
-  const auto gives_up_within = [&](Duration span) {
-    bool gave_up = false;
-    for (; span > 0ns; span -= 2ms) {
-      cluster.pass(2ms);
-      for (const ProcessPtr& sender : cluster.processes()) {
-        for (const Packet& packet : cluster.poll(*sender)) {
-          const Report report = decode<Report>(packet.bytes).value();
-          gave_up |= std::ranges::any_of(
-              report.logs[1], [](const StanceRun& run) { return run.stance.promised >= kGiveUpBallot; });
-          cluster.deliver(packet, *process(packet.to));
-        }
-      }
-    }
-    return gave_up;
-  };
   const Duration settling = 2 * kLeadMargin;
   process(0)->extra_lead = 1ms;
   EXPECT_FALSE(gives_up_within(settling - 4ms));
   process(0)->extra_lead = 200ms;
   EXPECT_FALSE(gives_up_within(settling - 4ms));
   EXPECT_TRUE(gives_up_within(settling));
+}
+
+// A peer that saw the second rise a moment later has settled on the first, and is about to contest those
+// slots.
+TEST_F(MemberTest, ALaterRiseOfTheLeadPutsOffNoEarlierOne) {
+  process(0)->extra_lead = 200ms;
+  EXPECT_FALSE(gives_up_within(2 * kLeadMargin - 4ms));
+  process(0)->extra_lead = 201ms;
+  EXPECT_TRUE(gives_up_within(10ms));
 }
 
 TEST_F(MemberTest, AnAnswerWaitsForASecondDisk) {
