@@ -16,7 +16,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 | A router whose state differs | `Divergence.KnownBug*` |
 | A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
-| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
 
 | commands and reloads | test |
 | --- | --- |

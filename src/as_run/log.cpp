@@ -110,8 +110,16 @@ const AsRunLog::Followed* AsRunLog::followed(const std::string& production) cons
 std::uint64_t AsRunLog::edition() const { return first_edition_ + disk_.holdings()->losses; }
 
 bool AsRunLog::has_whole_log(Id production) const {
-  const Holdings own = holdings();
-  return followed_.contains(production) && is_whole(show_->name_of(production), own, wanted(own));
+  const Followed* live = lookup(followed_, production);
+  if (live == nullptr || !live->is_joined || !on_disk_) return false;
+  const Production& held = show_->productions.at(production);
+  const auto has_answered = [&](Id router) {
+    return router == node_.self().id || peers_.indexes().contains(router);
+  };
+  const auto is_its = [&](const Wanted& each) {
+    return volumes_.all().at(each.range.volume).production == held.name;
+  };
+  return std::ranges::all_of(held.routers, has_answered) && std::ranges::none_of(wanted(holdings()), is_its);
 }
 
 void AsRunLog::add_status(Status& status) const {

@@ -29,7 +29,7 @@ class AsRunLog {
   MonoTime poll(MonoTime now);
   /// The router stops in good order.
   void close() { volumes_.save(); }
-  /// Whether it follows that production, and has every row that any router has.
+  /// Whether it follows that production, and has every row that its peers, or any router that answers, have.
   bool has_whole_log(Id production) const;
   void add_status(Status& status) const;
 

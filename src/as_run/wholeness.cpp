@@ -20,6 +20,13 @@ ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
   return end;
 }
 
+bool has_previous(const Volumes& volumes, const Volume& volume) {
+  if (volume.head.previous != kUnknownVolume) return volumes.contains(volume.head.previous);
+  return std::ranges::any_of(volumes, [&](const auto& other) {
+    return other.second.production == volume.production && other.second.head.started < volume.head.started;
+  });
+}
+
 /// What the routers that have answered a search say between them.
 class Testimony {
  public:
@@ -118,7 +125,7 @@ std::vector<TimeSpan> unsure_times(const Volumes& volumes, const Volume& volume,
     spans.push_back(span);
   }
   if (volume.is_only_found()) return spans;
-  if (head.previous != VolumeId{} && !volumes.contains(head.previous)) spans.push_back({{}, head.started});
+  if (head.previous != VolumeId{} && !has_previous(volumes, volume)) spans.push_back({{}, head.started});
   if (!volume.has_ended) spans.push_back({head.until, latest_end(volumes, volume)});
   return spans;
 }

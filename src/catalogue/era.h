@@ -25,6 +25,8 @@ struct Era {
 /// show alone that its disk is of an earlier one. `added` is as in Production.
 constexpr std::uint64_t first_era(std::uint64_t added) { return added << 20; }
 
+constexpr bool was_ordered(std::uint64_t era) { return era % first_era(1) != 0; }
+
 /// An order for the catalogue goes on to the next million, so its versions outrank any that routers which
 /// were cut off have made meanwhile.
 inline constexpr std::uint64_t kVersionsInEra = 1'000'000;

@@ -42,6 +42,8 @@ VolumeId volume_of(const Generation& generation) {
 bool begin_generation(Ledger& ledger, const Generation& fresh, Rate rate, FrameNumber first) {
   const ShowTime now = rate.capture(first);
   begin_volume(ledger.state, volume_of(fresh), ledger.next, now);
+  if (ledger.generation == Generation{} && was_ordered(fresh.era))
+    ledger.state.log.volumes.front().previous = kUnknownVolume;
   if (ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(now) - 1);
   const bool is_far_ahead = ledger.next > first + rate.frames_in(kFurthestAhead);
   if (is_far_ahead) wind_back(ledger, first);

@@ -20,6 +20,8 @@ constexpr bool is_in_log(ShowTime time) { return time >= ShowTime() && time <= k
 /// Each generation numbers its rows from 1, in a volume of its own. A tick can air and then be lost with the
 /// power, so the next generation cannot know how far the numbers had really come.
 enum class VolumeId : std::uint64_t {};
+/// Comes before a volume that an order began from nothing. The production may have run anywhere until then.
+inline constexpr VolumeId kUnknownVolume{1};
 using RowNumber = std::uint64_t;
 
 /// The numbers are on disk.

@@ -673,13 +673,6 @@ TEST_F(MoveToNewMachines, TheLogIsMissedThoughTheDesksAreNewToo) {
   expect_whole(studio, 1, annas);
 }
 
-/// Nothing that runs has heard of the old routers, so it looks just like a new show.
-TEST_F(MoveToNewMachines, KnownBugTheLogIsMissedThoughTheDesksAreNewAndTheOldRoutersHaveLeftTheFile) {
-  start_on(moved(false), false);
-  ASSERT_THAT(fetch(studio, annas, true).cuts, IsEmpty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fetch(studio, annas).failure, ""), "failure");
-}
-
 TEST_F(MoveToNewMachines, AGapIsHandedOnWithTheLog) {
   start_on(moved(true));
   for (const std::string& router : kRouters) {

@@ -412,6 +412,36 @@ TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtUntilEachStayHasBeenC
   }
 }
 
+TEST_F(Moves, ByAnOrderLeaveTheLogInDoubtThoughNothingThatRunsHasHeardOfTheOldRouters) {
+  const Buffer version = encode(*studio.desk().version());
+  stop(studio, everyone());
+  const Names fresh{"a/r1", "a/r4", "a/r5", "a/r6", "a/desk", "b/desk"};
+  for (const std::string& node : fresh) {
+    Disk::Contents& disk = studio.cluster.disk(id_of(node)).contents = {};
+    disk.records.put(std::string(kVersionRecord), version);
+  }
+  restart(studio, fresh);
+  apply(on(kOthers), Insistence::kOrderCatalogue);
+  studio.world.run_for(5s);
+  order();
+  const Answer take = studio.press(Take{to(2)});
+  ASSERT_EQ(take.result, Result::kAck);
+  studio.world.run_for(3s);
+  EXPECT_EQ(studio.as_run(0, 1000), std::nullopt);
+  EXPECT_THAT(studio.as_run(take.frame, 1000), testing::Optional(testing::SizeIs(1)));
+}
+
+TEST(MovesAfterAnOrder, DoNotWaitForTheLogOfTheDeadRouters) {
+  Stage stage(3, 4);
+  stop(stage.studio, kRouters);
+  const std::string catalogue = "\n[catalogue]\n" + Stage::routers_line(kInB);
+  stage.apply(stage.on(kInB) + catalogue, Insistence::kOrderCatalogue);
+  stage.order();
+  const Names next{"b/r2", "b/r3", "b/r4"};
+  stage.apply(stage.on(next) + catalogue);
+  stage.await_seats(next);
+}
+
 /// The catalogue is on the other routers from the start.
 class MovesOffAir : public Moves {
  protected:

@@ -81,7 +81,7 @@ bool CatalogueMember::is_settled(MonoTime now) const {
 ShowTime CatalogueMember::time_of(FrameNumber tick) { return catalogue::kRate.capture(tick) - kLead; }
 
 void CatalogueMember::add_status(MonoTime now, Status& status) const {
-  status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);
+  if (usher_.is_seated()) status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);
   usher_.add_status(now, status);
   if (now <= ran_at_ + kAlarmAfter) return;
   if (member_.needs_order() || usher_.is_stranded(now)) {
