@@ -101,12 +101,23 @@ def search_log(program: Path, kinds: str) -> str | None:
     return None
 
 
+def search_tests(program: Path, tests: str) -> str | None:
+    """The first of these tests that fails. The product as it is passes them all."""
+    arguments = [f"--gtest_filter={tests}", "--gtest_fail_fast"]
+    run = subprocess.run([program, *arguments], capture_output=True, text=True)
+    failure = re.search(r"FAILED +\] (\S+)", run.stdout)
+    return f"{failure[1]} fails" if failure else None
+
+
 def hunt(name: str, build: Path) -> bool:
     mutant = MUTANTS[name]
     is_show = name in GROUPS["shows"]
     simulator = "as_run_sim" if name in GROUPS["log"] else "schedule_sim"
     original = build / ("framelock" if is_show else f"tests/{simulator}/{simulator}")
     command, objects = compiler(build, SOURCE / "cli" if is_show else HERE / simulator)
+    if "test" in mutant:
+        original = build / "tests/whole_show_test"
+        objects = [each for each in compiler(build, HERE / "whole_show")[1] if "moves_test" in each.name]
     with tempfile.TemporaryDirectory() as folder:
         sources = []
         for file, text in edited_files(name).items():
@@ -115,8 +126,11 @@ def hunt(name: str, build: Path) -> bool:
         program = Path(folder, "mutant")
         libraries = [build / f"lib{name}.a" for name in ("sim", "drill", "impairment", "nodes")]
         inputs: list[str | Path] = [*sources, *objects, *libraries, *shared_libraries(original)]
+        inputs += ["-lgmock_main", "-lgmock", "-lgtest"] if "test" in mutant else []
         subprocess.run([*command, *inputs, "-o", program], check=True)
-        if is_show:
+        if "test" in mutant:
+            failure = search_tests(program, mutant["test"])
+        elif is_show:
             failure = search_shows(program, original, mutant["play"], mutant["says"])
         elif name in GROUPS["log"]:
             failure = search_log(program, mutant["breaks"])

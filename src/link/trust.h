@@ -53,7 +53,6 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kFoundingAnswer:
     case Topic::kEraRequest:
     case Topic::kEra:
-    case Topic::kSeatings:
     case Topic::kSeatCall:
     case Topic::kSeatAnswer:
       return role == Role::kRouter;
@@ -66,6 +65,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kAllowances:
       return role == Role::kReceiver;
     case Topic::kNack:
+    case Topic::kSeatings:
       return role == Role::kRouter || role == Role::kReceiver;
     case Topic::kSubscriptions:
       return role == Role::kRouter || role == Role::kDesk;

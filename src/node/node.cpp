@@ -118,7 +118,7 @@ struct Node::Parts final : Mesh::Owner {
   }
 
   void hear_of_seats(MonoTime now, const NodeConfig& peer, std::uint32_t digest) override {
-    if (peer.role == Role::kRouter) seatings.hear_digest(now, peer.id, digest);
+    seatings.hear_digest(now, peer, digest);
   }
 
   void answer_join(const Batch& from, Bytes request) {

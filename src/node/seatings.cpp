@@ -70,12 +70,20 @@ bool Seatings::has_news_of(MonoTime now, Id router) const {
   return link.up && source != nullptr && source->merged == link.versions.seats;
 }
 
-void Seatings::hear_digest(MonoTime now, Id router, std::uint32_t digest) {
-  Source& source = sources_[router];
+std::uint64_t Seatings::era_at(Id receiver, Id schedule) const {
+  const Source* source = lookup(sources_, receiver);
+  const Seating* seating = source != nullptr ? lookup(source->table.schedules, schedule) : nullptr;
+  return seating != nullptr ? seating->era : 0;
+}
+
+void Seatings::hear_digest(MonoTime now, const NodeConfig& peer, std::uint32_t digest) {
+  const bool is_its_receiver = peer.role == Role::kReceiver && node_.self().role == Role::kRouter;
+  if (peer.role != Role::kRouter && !is_its_receiver) return;
+  Source& source = sources_[peer.id];
   if (digest == digest_) source.merged = digest;
   if (source.merged == digest || now < source.ask_from) return;
   source.ask_from = now + kAskAgainAfter;
-  to_ask_.insert(router);
+  to_ask_.insert(peer.id);
 }
 
 bool Seatings::on_message(MonoTime now, const Message& message) {
@@ -85,14 +93,18 @@ bool Seatings::on_message(MonoTime now, const Message& message) {
   }
   const auto theirs = decode<SeatingTable>(message.body);
   if (!theirs) return false;
-  for (const auto& [id, seating] : theirs->schedules) learn(id, seating);
+  if (node_.show().nodes.at(message.from).role == Role::kRouter) {
+    for (const auto& [id, seating] : theirs->schedules) learn(id, seating);
+  } else {
+    sources_[message.from].table = *theirs;
+  }
   sources_[message.from].merged = hash_of(*theirs);
   return true;
 }
 
 void Seatings::poll(MonoTime now) {
-  for (const Id router : std::exchange(to_ask_, {}))
-    node_.send(now, router, Topic::kSeatingsRequest, SeatingsRequest{}, Haste::kPrompt);
+  for (const Id peer : std::exchange(to_ask_, {}))
+    node_.send(now, peer, Topic::kSeatingsRequest, SeatingsRequest{}, Haste::kPrompt);
 }
 
 std::vector<std::string> seats_lost_by(const ShowFile& file, const Show& running) {

@@ -33,8 +33,10 @@ class Seatings {
 
   /// Whether it has had all that that router knows.
   bool has_news_of(MonoTime now, Id router) const;
-  /// That router's probe has this digest.
-  void hear_digest(MonoTime now, Id router, std::uint32_t digest);
+  /// The era of that schedule that a receiver has said it plays. Nothing is learnt from a receiver.
+  std::uint64_t era_at(Id receiver, Id schedule) const;
+  /// That peer's probe has this digest.
+  void hear_digest(MonoTime now, const NodeConfig& peer, std::uint32_t digest);
   /// Takes Topic::kSeatingsRequest and kSeatings. False for a message that does not decode.
   bool on_message(MonoTime now, const Message& message);
   void poll(MonoTime now);
@@ -43,6 +45,7 @@ class Seatings {
   struct Source {
     std::optional<std::uint32_t> merged;  ///< The digest of a table of its own that has nothing newer.
     MonoTime ask_from = MonoTime::min();
+    SeatingTable table;  ///< A receiver's.
   };
 
   bool has_ended(Id schedule, const Seating& seating) const;

@@ -30,6 +30,16 @@ schedule::Hop measure_hop(const schedule::Hop& last, const LinkHealth& link) {
   return {link.up ? link.delay : std::min(last.delay, link.delay), link.up, link.has_time};
 }
 
+/// If all its receivers say so, a start would air nothing. One that lies can darken only itself.
+bool is_played_from_later_era(Node& node, const Production& production, std::uint64_t era) {
+  const auto says_so = [&](const Delivery& delivery) {
+    return node.seatings().era_at(delivery.receiver, production.id) > era;
+  };
+  return !production.outputs.empty() && std::ranges::all_of(production.outputs, [&](Id output) {
+    return std::ranges::all_of(node.show().outputs.at(output).deliveries, says_so);
+  });
+}
+
 /// Zero unless the file wants a router in a hub that has no seat.
 Duration time_to_lengthen_windows(const Show& show, const Production& production) {
   const auto is_in_new_hub = [&](Id router) {
@@ -67,6 +77,7 @@ bool Usher::may_start(MonoTime now) const {
   // Routers that wait for seats in a schedule that runs have no start to make with each other.
   if (!is_seated() && is_running(now)) return false;
   // The schedule may have been ordered away while its routers were off.
+  if (is_played_from_later_era(node_, *production_, member_.papers().era)) return false;
   const auto has_had_its_say = [&](const auto& node) {
     return node.second.role != Role::kRouter || node.first == node_.self().id ||
            is_among(production_->routers, node.first) || node_.seatings().has_news_of(now, node.first);

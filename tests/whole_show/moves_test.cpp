@@ -62,6 +62,10 @@ class Stage {
     EXPECT_EQ(seats(), routers);
     studio.world.run_for(3s);
   }
+  /// Returns how long that took.
+  Duration await_next_seat() {
+    return studio.world.run_until([this, before = seats()] { return seats() != before; }, 20s);
+  }
   void order() {
     studio.desk("b").post([this](MonoTime now) { studio.desk("b").order_start(now, kHome); });
     studio.world.run_for(7s);
@@ -185,6 +189,50 @@ TEST_F(Moves, ToRoutersThatOverlapInAnotherOrderCostNoFrame) {
   const ShowPtr file = read_show(*studio.desk().version());
   for (const auto& [id, output] : studio.desk().show().outputs)
     EXPECT_EQ(output.replicas, file->outputs.at(id).replicas);
+}
+
+TEST_F(Moves, LeaveEachNewcomerOnAirForTheDelayAndMoreBeforeTheNextSeat) {
+  begin_apply(studio, on(kOthers));
+  await_next_seat();
+  EXPECT_GT(await_next_seat(), 1700ms);
+  EXPECT_LT(await_next_seat(), 2500ms);
+}
+
+TEST_F(Moves, WaitForAReceiverThatHasYetToHearOfTheLastSeat) {
+  // It then knows of a later claim than any router does, so it passes over the next.
+  Seatings& known = machine_of(studio, "a/receiver").node()->seatings();
+  Seating ahead = known.of(kHome);
+  ahead.since = studio.leaving_in(6s);
+  known.learn(kHome, ahead);
+  begin_apply(studio, on(kOthers));
+  await_next_seat();
+  studio.world.run_for(8s);
+  EXPECT_THAT(seats(), ElementsAre("a/r2", "a/r3", "a/r4"));
+  expect_no_repeat();
+}
+
+TEST_F(Moves, CallBackALeaverWhoseLeavingAPowerCutUndid) {
+  begin_apply(studio, on(kOthers));
+  const auto has_left = [&] {
+    return !is_among(machine_of(studio, "a/r1").node()->seatings().of(kHome).routers, id_of("a/r1"));
+  };
+  studio.world.run_until([&] { return version_at(studio, "a/r2") > 1 && version_at(studio, "a/r4") > 1; },
+                         5s);
+  Disk& stayers = studio.cluster.disk(id_of("a/r2"));
+  Disk& leavers = studio.cluster.disk(id_of("a/r1"));
+  std::array<schedule::Stored, 2> before;
+  while (!has_left()) {
+    before = {stayers.contents.schedules[kHome], leavers.contents.schedules[kHome]};
+    studio.world.run_for(1ms);
+  }
+  // Each disk gets the word of the seats, and then the power goes before it gets the claim.
+  studio.world.run_for(100ms);
+  stop(studio, everyone());
+  stayers.contents.schedules[kHome] = before[0];
+  leavers.contents.schedules[kHome] = before[1];
+  start(studio, {"a/r1", "a/r2", "v1", "a/receiver", "a/desk", "b/desk"});
+  studio.world.run_for(12s);
+  expect_schedule_kept();
 }
 
 TEST_F(Moves, WaitForARouterThatIsOffAndSayWhy) {
@@ -356,6 +404,13 @@ TEST_F(MovesBetweenHubs, CostNoFrameAndTheLeadLeasesAndWindowFollow) {
   for (std::size_t at = 1; at < rows.size(); ++at) ASSERT_LT(abs(rows[at].at - rows[at - 1].at - 20ms), 3ms);
 }
 
+TEST_F(MovesBetweenHubs, BeginOnceTheWindowIsLongEnough) {
+  begin_apply(studio, on(kInB));
+  await_next_seat();
+  const drill::Row& last = studio.record.streams.at({kOutput, id_of("a/receiver")}).rows.back();
+  EXPECT_GT(last.at - studio.show->rate.capture(last.frame), 368ms);
+}
+
 class MovesBetweenHubsUnderCuts : public testing::TestWithParam<int> {};
 
 TEST_P(MovesBetweenHubsUnderCuts, CostNoFrame) {
@@ -398,6 +453,15 @@ TEST_F(MovesBetweenHubs, OffDeadRoutersTakeAnOrderAndThoseDoNotWakeItWhenTheyRet
   restart(studio, everyone());
   studio.world.run_for(3s);
   EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
+}
+
+TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheyReachOnlyTheReceiver) {
+  abandon(kRouters, kInB);
+  order();
+  stop(studio, kInB);
+  start(studio, kRouters);
+  studio.world.run_for(8s);
+  EXPECT_EQ(metric("a/r1", "schedule_joins_total"), 0);
 }
 
 TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtUntilEachStayHasBeenCopied) {
@@ -485,6 +549,16 @@ TEST_F(Spares, TakeDeadSeatsSoThatRouterAfterRouterCanDieWithNoFrameLost) {
   expect_all_kept();
   expect_no_repeat();
   apply(with_camera(opening, 5));
+}
+
+TEST_F(Spares, StartByThemselvesAfterAPowerCut) {
+  lose_first_router();
+  stop(studio, {"a/r2"});
+  await_seats({"a/r3", "a/r4", "a/r5"}, 33s);
+  stop(studio, everyone());
+  start(studio, {"a/r4", "a/r5", "v1", "a/receiver", "a/desk", "b/desk"});
+  studio.world.run_for(10s);
+  expect_all_kept();
 }
 
 TEST_F(Spares, LeaveASeatAloneForHalfAMinute) {

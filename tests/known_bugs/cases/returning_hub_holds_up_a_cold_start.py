@@ -31,8 +31,8 @@ def return_while_g_is_paused(show: Plant) -> None:
     for name in G:
         show.nodes[name].send_signal(signal.SIGCONT)
     time.sleep(10)
-    last = [cut["cameras"] for cut in show.api("/v1/as-run?output=p/o")["cuts"]][-1]
-    expect("the log ends with v/cam3", (last, show.state("p/o")["program"]), last == ["v/cam3"])
+    log = show.api("/v1/as-run?output=p/o")
+    expect("the log ends with v/cam3", log, [cut["cameras"] for cut in log.get("cuts", [])][-1:] == [["v/cam3"]])
 
 
 def return_while_g_is_off(show: Plant) -> None:
