@@ -32,10 +32,20 @@ All in the whole-show simulator, with hubs 40 ms apart. Moves within a hub, spar
 | 3 repeats on every output, at the first seat in another hub | Leases end there, and the lead rises by over 100 ms. Several ticks were committed at once, past the last that was due a lease, so copies that had been sent ahead were never confirmed. | Leases go on until one has been *sent* past that tick. |
 | 4 repeats at the second seat, in 6 of 17 seeds | A member forgot its hops as it committed the claim. For the rest of that turn it waited 12 ms, so it began classic ballots on every open slot. | It forgets only what it had learnt of the old routes. |
 | A hub that had been ordered away logged a `restart` row 0.8 s after it came back | Its cold start was quicker than the first link to another hub. | A start waits until it has the news of every other router, or for 1.5 s. |
+| That hub started all the same if the new routers were off | It takes seats only from routers. | It makes no start while all its receivers say that they play a later era. |
+| A production that had been added again began afresh when it moved | It had founded its predecessor's era once more, so the catalogue still owed it a first start. | A member ignores the eras of earlier productions. |
 
 The first guess at the second fault was that the leaver goes without sending its last votes. A trace of each commit showed waits of zero instead.
 
 On real processes, in one run each: a move to three other routers gave 1,203 pictures and no repeat. Two routers killed 45 s apart, beside one spare, gave 2,455 and none.
+
+## The log after an order
+
+A root volume that an order began now names an unknown predecessor, so a search before it is in doubt until some earlier volume is known.
+That needs no desk to have seen the old routers. The plan was then to delete the desks' witness and `could_hide_a_log`, but each still catches a case that nothing else does:
+
+- After orders away, back and away again, the last routers start from their own old schedule. Only a desk may know of the stay between.
+- An earlier release, or an earlier production of the same name, can have left a log on other routers with no order at all.
 
 ## What is left
 

@@ -402,6 +402,7 @@ TEST_F(ErasWithSpares, RoutersThatWereOrderedAwayFollowTheNewShowThoughTheyMadeV
 TEST_F(ErasWithSpares, AFileThatNamesThreeOtherRoutersIsNoFirstStart) {
   for (const char* name : {"final", "home"}) apply_text(studio, renamed(name), Insistence::kForce);
   give_work();
+  expect_all_kept();
   ASSERT_EQ(apply_text(studio, on_other_routers(), Insistence::kOffAir).result, ApplyResult::kApplied);
   studio.world.run_for(8s);
   expect_all_kept();

@@ -199,6 +199,7 @@ TEST_F(Moves, LeaveEachNewcomerOnAirForTheDelayAndMoreBeforeTheNextSeat) {
 }
 
 TEST_F(Moves, WaitForAReceiverThatHasYetToHearOfTheLastSeat) {
+  studio.world.run_for(10s);
   // It then knows of a later claim than any router does, so it passes over the next.
   Seatings& known = machine_of(studio, "a/receiver").node()->seatings();
   Seating ahead = known.of(kHome);
