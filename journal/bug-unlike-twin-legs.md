@@ -1,6 +1,6 @@
 # Twin receivers can send unlike legs
 
-**Open.** The case `unlike_twin_legs` shows it, with and without `--settings`.
+**Open.** The case `unlike_twin_legs` shows it. The half about settings is [mended](settings-by-frame.md).
 
 **Cause.** [The proof](twin-receivers-proof.md) assumes that a camera's frame is the same at both replicas, and that both twins have the same settings.
 

@@ -31,8 +31,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
-| Unlike legs | `unlike_twin_legs`, with and without `--settings` |
-| A level flips during a reload | `sound_flaps_in_a_reload` |
+| Unlike legs | `unlike_twin_legs` |
 | A stray encoder | `stray_airs_in_a_pause` |
 | Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
 | The wrong pitch | `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |

@@ -114,6 +114,9 @@ Step run_receiver(NodeShow& show, const Platform& /*platform*/, const OpenProces
   Receiver receiver(process->setup(show.records()));
   rtp::Egress egress(process->service_setup());
   receiver.connect(egress);
+  process->prepare = [&](const Show& next) {
+    receiver.set_slates(rtp::make_slates(next, process->config().id));
+  };
   Historian historian(receiver, show.follows_crash(), show.home().folder());
   return process->run(receiver, &historian, {&egress});
 }

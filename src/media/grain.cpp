@@ -16,7 +16,16 @@ struct LayerEntry {
   std::uint32_t bytes;  ///< 0 past the last layer.
   std::uint32_t version;
 };
-using LayerList = std::array<LayerEntry, kMaxLayers>;
+struct LayerList {
+  std::array<LayerEntry, kMaxLayers> layers{};
+  std::uint32_t settings = 0;
+};
+
+LayerList list_of(const Grain& joined) {
+  LayerList list;
+  std::memcpy(&list, joined.symbols.front(), sizeof list);
+  return list;
+}
 
 /// Most cameras' frames are never read, and would only push other work out of the cache. It copies whole
 /// lines.
@@ -80,26 +89,28 @@ bool is_leased_with(const Grain& joined, std::uint32_t salt) {
 
 std::uint32_t content_of(const Grain& joined) {
   constexpr int kCountBits = std::bit_width(kMaxLayers);
-  LayerList list;
-  std::memcpy(list.data(), joined.symbols.front(), sizeof list);
-  const auto layers = std::ranges::count_if(list, [](const LayerEntry& layer) { return layer.bytes > 0; });
+  const LayerList list = list_of(joined);
+  const auto layers =
+      std::ranges::count_if(list.layers, [](const LayerEntry& layer) { return layer.bytes > 0; });
   return static_cast<std::uint32_t>(layers) << (32 - kCountBits) |
-         XXH32(list.data(), sizeof list, 0) >> kCountBits | 1U;
+         XXH32(&list, sizeof list, 0) >> kCountBits | 1U;
 }
+
+std::uint32_t settings_named_by(const Grain& joined) { return list_of(joined).settings; }
 
 GrainPtr preferred(GrainPtr one, GrainPtr other) {
   return !one || (other && content_of(*other) > content_of(*one)) ? std::move(other) : std::move(one);
 }
 
-GrainPtr join_layers(const std::vector<GrainPtr>& layers, std::uint32_t salt, bool leased, bool varies) {
-  LayerList list{};
+GrainPtr join_layers(const std::vector<GrainPtr>& layers, std::uint32_t salt, bool leased, bool varies,
+                     std::uint32_t settings) {
+  LayerList list{.settings = settings};
   for (std::size_t i = 0; i < layers.size(); ++i)
-    list.at(i) = {static_cast<std::uint32_t>(layers[i]->bytes), layers[i]->version};
-  Grain joined{
-      .symbol_bytes = layers.front()->symbol_bytes,
-      .version = (XXH32(list.data(), sizeof list, salt) & ~3U) | (leased ? 1U : 0U) | (varies ? 2U : 0U)};
+    list.layers.at(i) = {static_cast<std::uint32_t>(layers[i]->bytes), layers[i]->version};
+  Grain joined{.symbol_bytes = layers.front()->symbol_bytes,
+               .version = (XXH32(&list, sizeof list, salt) & ~3U) | (leased ? 1U : 0U) | (varies ? 2U : 0U)};
   auto first = std::make_shared<Buffer>(joined.symbol_bytes);
-  std::memcpy(first->data(), list.data(), sizeof list);
+  std::memcpy(first->data(), &list, sizeof list);
   joined.symbols = {first->data()};
   joined.owners = {first};
   std::size_t used = sizeof list;
@@ -117,12 +128,11 @@ GrainPtr join_layers(const std::vector<GrainPtr>& layers, std::uint32_t salt, bo
 }
 
 std::vector<GrainPtr> split_layers(const GrainPtr& joined) {
-  LayerList list;
-  std::memcpy(list.data(), joined->symbols.front(), sizeof list);
+  const LayerList list = list_of(*joined);
   Bytes beside_list = Bytes(joined->symbols.front(), joined->symbol_bytes).subspan(sizeof list);
   auto rest = std::span(joined->symbols).subspan(1);
   std::vector<GrainPtr> layers;
-  for (const auto [bytes, version] : list) {
+  for (const auto [bytes, version] : list.layers) {
     if (bytes == 0) break;
     Grain layer{.bytes = bytes, .symbol_bytes = joined->symbol_bytes, .version = version, .owners = {joined}};
     if (bytes <= beside_list.size()) {

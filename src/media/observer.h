@@ -24,6 +24,8 @@ struct Playout {
   std::size_t level = 0;  ///< Of sound: its place in Output::sound.
   /// The RTP sequence number of each layer's first packet, if twins have agreed on it.
   std::optional<PerLayer> sequences;
+  /// By which it is to be sent (show/packet_settings.h). With 0, by the newest.
+  std::uint32_t settings = 0;
 };
 
 class Observer {

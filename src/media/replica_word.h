@@ -14,6 +14,7 @@ struct ReplicaWord {
   FrameNumber last_picture = 0;
   /// It has sent the recipient's twin nothing of this frame, nor of the few before.
   bool twin_is_fenced = false;
+  std::uint32_t settings = 0;  ///< For a stand-in, as in show/packet_settings.h.
 
   auto operator<=>(const ReplicaWord&) const = default;
 };

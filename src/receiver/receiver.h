@@ -16,6 +16,8 @@ class Receiver final : public Node {
 
   /// Call it before the node runs. Without an outlet, frames are merged and counted, and go no further.
   void connect(Outlet& outlet) { shared_.outlet = &outlet; }
+  /// By output: what it repeats while it has had no picture, in place of black. Any thread may call it.
+  void set_slates(std::map<Id, GrainPtr> slates) { shared_.slates.publish(std::move(slates)); }
 
   Actor& worker(int index) override { return threads_.at(index); }
 

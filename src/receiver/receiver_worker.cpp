@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kSmallFrameSymbols = 4;
 /// A late frame must be within its tolerance by the true time too, and when it has left this thread.
 constexpr Duration kPlayoutMargin = 1ms;
+/// Any less would show the slate at each restart.
+constexpr Duration kWaitBeforeSlate = 500ms;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ void ReceiverWorker::refresh(MonoTime now) {
         feed.window = delivery->window;
         feed.standby = standby_of(*show, output, kit_.site);
         if (!feed.receipts) feed.receipts.emplace(kit_.rate, kit_.host.random());
+        feed.settings.on_show(show, flow);
         feed.last_packets.reset();
         pair_up(*show, feed);
         longest_wait_ = std::max(longest_wait_, feed.production->longest_delay() + feed.window);
@@ -86,8 +89,10 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
   const PacketHeader& header = packet.header;
   Feed* feed = lookup(feeds_, header.flow);
   if (feed != nullptr && feed->twin &&
-      (header.kind == PacketKind::kTwinNote || header.kind == PacketKind::kWord))
-    return feed->twin->hear(packet, window_);
+      (header.kind == PacketKind::kTwinNote || header.kind == PacketKind::kWord)) {
+    if (const auto word = feed->twin->hear(packet, window_)) feed->settings.hear(word->frame, word->settings);
+    return;
+  }
   if (header.kind == PacketKind::kTwinNote)
     return kit_.counters.add(show_->nodes.contains(header.sender) ? Count::kCopies : Count::kForged);
   if (feed == nullptr || std::ranges::count(feed->output->replicas, header.sender) == 0)
@@ -118,6 +123,7 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
     kit_.counters.add(Count::kForged);
   } else if (window_.contains(header.frame())) {
     feed->markers.emplace(header.frame(), header.sender);
+    feed->settings.hear(header.frame(), header.version);
     if (feed->twin) feed->twin->hear_replica();
     kit_.observer->on_marker(now, header);
   }
@@ -138,7 +144,7 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
     next_due_ = time + 1s;
     for (Feed& feed : in_order_) {
       feed.next_asking = time;
-      if (feed.twin && warning_time(feed) <= time) feed.twin->warn(time, feed.next, next_picture(feed));
+      if (feed.twin && warning_time(feed) <= time) warn_twin(time, feed);
       if (hand_on_time(feed) <= time) {
         hand_on(time, feed);
         if (feed.twin) feed.twin->announce(time, feed.next);
@@ -222,6 +228,45 @@ ShowTime ReceiverWorker::ask_for_missing(ShowTime now, Feed& feed) {
   return wake;
 }
 
+TwinAgreement::Settings ReceiverWorker::choose_settings(Feed& feed, const GrainPtr& picture) const {
+  const std::uint32_t named = picture ? settings_named_by(*picture) : 0;
+  const std::uint32_t before = feed.settings.chosen();
+  const std::uint32_t chosen = feed.settings.choose(feed.next, named);
+  GrainPtr slate;
+  if (!picture && feed.last_layers.empty()) {
+    const auto slates = shared_.slates.get();
+    if (const GrainPtr* own = lookup(*slates, feed.id)) slate = *own;
+  }
+  if (std::exchange(feed.slate, slate) != slate || chosen != before) feed.last_packets.reset();
+  // Each twin makes its own slate, so no replica can vouch for that.
+  return {slate ? chosen ^ (slate->version | 1U) : chosen, chosen == named};
+}
+
+void ReceiverWorker::warn_twin(ShowTime now, Feed& feed) {
+  const GrainPtr picture = next_picture(feed);
+  feed.twin->warn(now, feed.next, picture, choose_settings(feed, picture));
+}
+
+bool ReceiverWorker::play(Feed& feed, bool is_repeat, PlayoutOutcome& outcome) {
+  Playout playout{feed.output->id, feed.next, is_repeat, feed.last_layers,
+                  kit_.timebase.mono(hand_on_time(feed))};
+  playout.essence = feed.flow.essence;
+  playout.level = feed.flow.level;
+  playout.settings = feed.settings.chosen();
+  if (feed.slate) playout.layers.assign(feed.output->initial.size(), feed.slate);
+  const bool is_known = playout.essence == Essence::kSound  ? finish_sound(feed, playout, outcome)
+                        : playout.essence == Essence::kData ? finish_data(playout)
+                                                            : finish_picture(feed, playout);
+  feed.last_played = feed.next;
+  feed.first_played = feed.first_played == 0 ? feed.next : std::min(feed.first_played, feed.next);
+  const bool is_too_soon =
+      feed.slate && feed.next < feed.first_played + show_->rate.frames_in(kWaitBeforeSlate);
+  if (is_known && !is_too_soon && shared_.outlet != nullptr) shared_.outlet->hand_on(playout);
+  if (!playout.repeat) shared_.cascades.offer(*show_, feed.id, feed.next, cascade_grain(feed));
+  if (is_known) kit_.observer->on_playout(playout);
+  return is_known;
+}
+
 void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
   const Id output = feed.id;
   const Rate rate = show_->rate;
@@ -247,20 +292,10 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
   if (!picture && feed.flow.essence == Essence::kPicture && merger_.has_any(output, feed.next))
     load_.on_broken_frame(output, feed.next);
   PlayoutOutcome outcome{.output = output, .frame = feed.next};
-  bool is_known = false;
-  if (verdict != kUnknown) {
-    Playout playout{feed.output->id, feed.next, verdict == kRepeat, feed.last_layers,
-                    kit_.timebase.mono(hand_on_time(feed))};
-    playout.essence = feed.flow.essence;
-    playout.level = feed.flow.level;
-    is_known = playout.essence == Essence::kSound  ? finish_sound(feed, playout, outcome)
-               : playout.essence == Essence::kData ? finish_data(playout)
-                                                   : finish_picture(feed, playout);
-    feed.last_played = feed.next;
-    if (is_known && shared_.outlet != nullptr) shared_.outlet->hand_on(playout);
-    if (!playout.repeat) shared_.cascades.offer(*show_, feed.id, feed.next, cascade_grain(feed));
-    if (is_known) kit_.observer->on_playout(playout);
-  }
+  const TwinAgreement::Settings settings = choose_settings(feed, verdict == kPicture ? picture : nullptr);
+  const bool is_known = verdict != kUnknown &&
+                        (!feed.twin || feed.twin->shares(feed.next, verdict, settings)) &&
+                        play(feed, verdict == kRepeat, outcome);
   outcome.how = feed.twin && !is_known               ? PlayoutResult::kLeftToTwin
                 : verdict == kPicture                ? PlayoutResult::kPicture
                 : merger_.has_any(output, feed.next) ? PlayoutResult::kIncomplete
@@ -286,8 +321,9 @@ GrainPtr ReceiverWorker::cascade_grain(const Feed& feed) const {
 bool ReceiverWorker::finish_picture(Feed& feed, Playout& playout) const {
   if (!feed.twin) return true;
   if (!feed.last_packets && shared_.outlet != nullptr)
-    feed.last_packets = shared_.outlet->count_packets(*show_, *feed.output, feed.last_layers);
-  playout.sequences = feed.twin->number(feed.next, feed.last_packets.value_or(PerLayer{}));
+    feed.last_packets = shared_.outlet->count_packets(*show_, feed.output_now(), playout.layers);
+  playout.sequences =
+      feed.twin->number(feed.next, feed.output_now().format, feed.last_packets.value_or(PerLayer{}));
   return playout.sequences.has_value();
 }
 
@@ -299,7 +335,7 @@ bool ReceiverWorker::finish_sound(Feed& feed, Playout& playout, PlayoutOutcome& 
   for (Buffer& part : parts) part.clear();
   for (std::size_t part = 0; !playout.repeat && part < std::min(parts.size(), playout.layers.size()); ++part)
     playout.layers[part]->copy_to(parts.at(part));
-  const SoundFormat format = feed.output->sound.at(feed.flow.level).format;
+  const SoundFormat format = feed.output_now().sound.at(feed.flow.level).format;
   const SoundFader::Played played =
       feed.fader.play(format, samples_in(show_->rate, feed.next), parts[0], parts[1]);
   playout.repeat = played.is_lacking;

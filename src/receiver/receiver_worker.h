@@ -4,6 +4,7 @@
 
 #include "media/worker.h"
 #include "receiver/cascade_sender.h"
+#include "receiver/flow_settings.h"
 #include "receiver/load_control.h"
 #include "receiver/nack_timer.h"
 #include "receiver/outlet.h"
@@ -42,6 +43,7 @@ struct ReceiverPlan {
 
 struct ReceiverShared {
   Latest<ReceiverPlan> plan;
+  Latest<std::map<Id, GrainPtr>> slates;  ///< By output.
   Outlet* outlet = nullptr;
   CascadeSender cascades;
   HeldLeases leases;
@@ -69,6 +71,9 @@ class ReceiverWorker final : public MediaWorker {
     std::set<std::pair<FrameNumber, Id>> markers;  ///< The repeat markers that have come, and from whom.
     FrameNumber last_picture = 0;
     std::vector<GrainPtr> last_layers;
+    GrainPtr slate;  ///< It stands in for those until there has been a picture.
+    FrameNumber first_played = 0;
+    FlowSettings settings;
     Id standby{};
     std::optional<ReceiptWriter> receipts;
     NackTimer nacks;
@@ -79,6 +84,8 @@ class ReceiverWorker final : public MediaWorker {
     SoundFader fader;
 
     int markers_of_next() const;
+    /// As the settings that were last chosen have it.
+    const Output& output_now() const { return settings.show().outputs.at(output->id); }
 
     LoadControl::Replicas replicas() const;
   };
@@ -91,7 +98,12 @@ class ReceiverWorker final : public MediaWorker {
   ShowTime hand_on_time(const Feed& feed) const;
   /// The next frame, or null if it is not whole.
   GrainPtr next_picture(const Feed& feed);
+  /// For the next frame. `picture` is null for a stand-in.
+  TwinAgreement::Settings choose_settings(Feed& feed, const GrainPtr& picture) const;
+  void warn_twin(ShowTime now, Feed& feed);
   void hand_on(ShowTime now, Feed& feed);
+  /// Returns false if what is to be played is not known here.
+  bool play(Feed& feed, bool is_repeat, PlayoutOutcome& outcome);
   /// These turn what came, or did not, into what is played. They return false if that is not known here.
   GrainPtr cascade_grain(const Feed& feed) const;
   bool finish_picture(Feed& feed, Playout& playout) const;

@@ -8,9 +8,9 @@ namespace framelock {
 std::optional<ReplicaWord> TwinAgreement::Heard::word() const {
   const auto& [one, other] = replicas;
   if (!one || !other) return std::nullopt;
-  return ReplicaWord{one->frame, std::max(one->content, other->content),
-                     std::max(one->last_picture, other->last_picture),
-                     one->twin_is_fenced && other->twin_is_fenced};
+  return ReplicaWord{
+      one->frame, std::max(one->content, other->content), std::max(one->last_picture, other->last_picture),
+      one->twin_is_fenced && other->twin_is_fenced, one->settings == other->settings ? one->settings : 0};
 }
 
 bool TwinAgreement::Heard::is_alone() const {
@@ -37,15 +37,20 @@ void TwinAgreement::hear_replica(std::size_t replica, const ReplicaWord& word) {
 
 TwinNote TwinAgreement::note(FrameNumber frame) const {
   const Heard* heard = lookup(heard_, frame);
-  return {frame, heard != nullptr ? heard->promised : std::nullopt, memory_.last_picture,
-          memory_.follows_on_at == frame, memory_.count};
+  return {frame,
+          heard != nullptr ? heard->promised : std::nullopt,
+          memory_.last_picture,
+          memory_.follows_on_at == frame,
+          memory_.count,
+          heard != nullptr ? heard->promised_settings : 0};
 }
 
-bool TwinAgreement::promise(FrameNumber frame, Copy copy) {
+bool TwinAgreement::promise(FrameNumber frame, Copy copy, Settings settings) {
   Heard& heard = heard_[frame];
   // Even if the other's promise has come, it needs this one's in return.
-  if (heard.is_alone() || (copy.content != 0 && !copy.may_vary)) return false;
+  if (heard.is_alone() || (copy.content != 0 && !copy.may_vary && settings.are_named)) return false;
   heard.promised = copy.content;
+  heard.promised_settings = settings.hash;
   return true;
 }
 
@@ -68,6 +73,16 @@ TwinAgreement::Verdict TwinAgreement::decide(FrameNumber frame, Copy copy) {
   // picture.
   const bool may_be_black = memory_.last_picture == 0 && heard.is_alone();
   return memory_.newest_until == frame || may_be_black ? Verdict::kRepeat : Verdict::kUnknown;
+}
+
+bool TwinAgreement::shares(FrameNumber frame, Verdict verdict, Settings settings) {
+  const Heard& heard = heard_[frame];
+  if (heard.promised && heard.promised_settings != settings.hash) return false;
+  if (heard.twin && heard.twin->promise && heard.twin->settings == settings.hash) return true;
+  const auto word = heard.word();
+  // A fenced twin has only this one's promise to go by.
+  if (word && word->twin_is_fenced) return true;
+  return verdict == Verdict::kPicture ? settings.are_named : word && word->settings == settings.hash;
 }
 
 std::optional<PerLayer> TwinAgreement::number(FrameNumber frame, const PerLayer& packets) {

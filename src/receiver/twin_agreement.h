@@ -28,6 +28,7 @@ struct TwinNote {
   FrameNumber last_picture = 0;  ///< What the sender would repeat. 0 for black.
   bool follows_on = false;       ///< It knows what the pair played just before.
   TwinCount count;
+  std::uint32_t settings = 0;  ///< With a promise: it will send the frame by these, or not at all.
 
   auto operator<=>(const TwinNote&) const = default;
 };
@@ -55,6 +56,11 @@ class TwinAgreement {
     std::uint32_t content = 0;  ///< 0 for nothing.
     bool may_vary = false;      ///< A replica may have made another.
   };
+  /// All else that decides the bytes of a frame's packets.
+  struct Settings {
+    std::uint32_t hash = 0;
+    bool are_named = true;  ///< By the copy that this twin has.
+  };
   enum class Verdict : std::uint8_t { kPicture, kRepeat, kUnknown };
 
   /// A picture's stand-in is the last one. That of sound or data is the same whatever came before.
@@ -67,12 +73,15 @@ class TwinAgreement {
   /// Send it after each frame, and after each promise.
   TwinNote note(FrameNumber frame) const;
   /// Call it once, while a note can still arrive. Unless it can do without the other's word, it promises to
-  /// play nothing but this copy, and returns true.
-  bool promise(FrameNumber frame, Copy copy);
+  /// play nothing but this copy, by these settings, and returns true.
+  bool promise(FrameNumber frame, Copy copy, Settings settings = {0, true});
   /// Call it once, at the frame's playout.
   Verdict decide(FrameNumber frame, Copy copy);
 
-  // After any verdict but kUnknown, call the one that the flow needs, if any. Empty means a silent leg.
+  /// After any verdict but kUnknown: whether the other will send the frame by no other settings.
+  bool shares(FrameNumber frame, Verdict verdict, Settings settings);
+
+  // If so, call the one that the flow needs, if any. Empty means a silent leg.
 
   /// Each layer's first sequence number, for a frame of that many packets.
   std::optional<PerLayer> number(FrameNumber frame, const PerLayer& packets);
@@ -87,6 +96,7 @@ class TwinAgreement {
     std::optional<TwinNote> twin;
     std::array<std::optional<ReplicaWord>, 2> replicas;
     std::optional<std::uint32_t> promised;  ///< By this twin.
+    std::uint32_t promised_settings = 0;
 
     /// The two replicas' words as one, if both have come.
     std::optional<ReplicaWord> word() const;

@@ -36,7 +36,7 @@ std::optional<Body> TwinLeg::open(const Packet& packet, bool is_from_its_sender,
   return std::nullopt;
 }
 
-void TwinLeg::hear(const Packet& packet, FrameWindow window) {
+std::optional<ReplicaWord> TwinLeg::hear(const Packet& packet, FrameWindow window) {
   const Id sender = packet.header.sender;
   if (packet.header.kind == PacketKind::kTwinNote) {
     if (const auto note = open<TwinNote>(packet, sender == twin_->id, window)) {
@@ -44,14 +44,16 @@ void TwinLeg::hear(const Packet& packet, FrameWindow window) {
       frames_without_twin_ = 0;
       if (std::cmp_less(packet.header.index, twin_->workers)) twins_worker_ = packet.header.index;
     }
-    return;
+    return std::nullopt;
   }
   const auto& replicas = output_->replicas;
   const auto replica = std::ranges::find(replicas, sender);
-  if (const auto word = open<ReplicaWord>(packet, replica != replicas.end(), window)) {
+  const auto word = open<ReplicaWord>(packet, replica != replicas.end(), window);
+  if (word) {
     agreement_.hear_replica(static_cast<std::size_t>(replica - replicas.begin()), *word);
     hear_replica();
   }
+  return word;
 }
 
 void TwinLeg::announce(ShowTime now, FrameNumber frame) {
@@ -63,9 +65,10 @@ void TwinLeg::announce(ShowTime now, FrameNumber frame) {
     kit_->port.send(kit_->encryptor.batch(lane.path, lane.address.plus(worker)));
 }
 
-void TwinLeg::warn(ShowTime now, FrameNumber frame, const GrainPtr& picture) {
+void TwinLeg::warn(ShowTime now, FrameNumber frame, const GrainPtr& picture,
+                   TwinAgreement::Settings settings) {
   warned_ = frame;
-  const bool has_promised = agreement_.promise(frame, copy_of(picture));
+  const bool has_promised = agreement_.promise(frame, copy_of(picture), settings);
   promised_ = has_promised ? picture : nullptr;
   if (has_promised) announce(now, frame);
 }
@@ -80,8 +83,9 @@ TwinAgreement::Verdict TwinLeg::decide(FrameNumber frame, const GrainPtr& pictur
   return agreement_.decide(frame, copy_of(picture));
 }
 
-std::optional<PerLayer> TwinLeg::number(FrameNumber frame, const PerLayer& packets) {
-  if (output_->format && output_->format->encoding == Encoding::kRaw) {
+std::optional<PerLayer> TwinLeg::number(FrameNumber frame, const std::optional<VideoFormat>& format,
+                                        const PerLayer& packets) {
+  if (format && format->encoding == Encoding::kRaw) {
     // Every frame has as many packets, so there is no count to lose.
     PerLayer first = packets;
     for (std::uint32_t& layer : first) layer *= static_cast<std::uint32_t>(frame);

@@ -17,8 +17,8 @@ class TwinLeg {
   /// They must last until the next call.
   void on_show(const Output& output, const NodeConfig& twin);
 
-  /// Takes a note from the twin, or a replica's word.
-  void hear(const Packet& packet, FrameWindow window);
+  /// Takes a note from the twin, or a replica's word, which it returns.
+  std::optional<ReplicaWord> hear(const Packet& packet, FrameWindow window);
   /// Any other packet has come from a replica.
   void hear_replica() { has_heard_replica_ = true; }
   bool misses_twin() const { return frames_without_twin_ >= kFramesUntilMissed; }
@@ -27,14 +27,18 @@ class TwinLeg {
   void announce(ShowTime now, FrameNumber frame);
   bool has_warned_of(FrameNumber frame) const { return warned_ == frame; }
   /// Call it at the frame's `twin_warning`. `picture` is null unless it is whole.
-  void warn(ShowTime now, FrameNumber frame, const GrainPtr& picture);
+  void warn(ShowTime now, FrameNumber frame, const GrainPtr& picture, TwinAgreement::Settings settings);
   /// The copy that it promised, even if a preferred one has come since. Or else `picture`.
   GrainPtr promised_or(FrameNumber frame, GrainPtr picture);
 
   // As in TwinAgreement.
 
   TwinAgreement::Verdict decide(FrameNumber frame, const GrainPtr& picture);
-  std::optional<PerLayer> number(FrameNumber frame, const PerLayer& packets);
+  bool shares(FrameNumber frame, TwinAgreement::Verdict verdict, TwinAgreement::Settings settings) {
+    return agreement_.shares(frame, verdict, settings);
+  }
+  std::optional<PerLayer> number(FrameNumber frame, const std::optional<VideoFormat>& format,
+                                 const PerLayer& packets);
   std::optional<bool> follow(FrameNumber frame) { return agreement_.follow(frame); }
 
  private:

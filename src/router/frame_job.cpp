@@ -69,6 +69,14 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
   return layers;
 }
 
+const Show& settings_at(const RouterPlan& plan, Id flow, FrameNumber frame) {
+  const Show& show = *plan.show;
+  const Output& output = show.outputs.at(show.output_flows.at(flow).output);
+  const OutputCuts* cuts = cuts_of(lookup(plan.cut_lists, output.production), output.id);
+  const Cut* cut = cuts != nullptr ? cut_at(*cuts, frame) : nullptr;
+  return cut != nullptr ? cut->settings_of(flow, show) : show;
+}
+
 ShowTime when_to_fetch(const RouterPlan& plan, const ReceiptBook& receipts, const Need& need,
                        FrameNumber frame) {
   const Show& show = *plan.show;

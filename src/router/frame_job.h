@@ -13,6 +13,7 @@ struct Layers {
   std::vector<GrainPtr> grains;  ///< Null for each that has not come.
   std::optional<Id> missing;     ///< The source of one of those.
   bool lacks_outgoing = false;   ///< All is here but the sound to fade from.
+  std::uint32_t settings = 0;    ///< As in show/packet_settings.h.
   bool may_vary = false;         ///< The other replica may rightly have other grains.
 };
 
@@ -35,6 +36,9 @@ struct FrameJob {
   /// The worker is woken when a grain that it lacked has come.
   Layers gather(const Show& show, const WorkerKit& kit, RouterShared& shared) const;
 };
+
+/// The show by whose settings a frame is made, as far as the schedule has said.
+const Show& settings_at(const RouterPlan& plan, Id flow, FrameNumber frame);
 
 /// When a replica should start to make a needed frame whole, as in ReceiptBook::when.
 ShowTime when_to_fetch(const RouterPlan& plan, const ReceiptBook& receipts, const Need& need,

@@ -115,7 +115,8 @@ ShowTime OutputSender::vouch(ShowTime now, const RouterPlan& plan, const Output&
     const NodeConfig* receiver = lookup(show.nodes, receiver_of(route));
     if (receiver == nullptr || !receiver->has_twin()) continue;
     const Id fenced = std::ranges::count(routes, receiver->twin, receiver_of) == 0 ? receiver->twin : Id{};
-    if (const auto word = is_new ? witness.word(frame, fenced) : std::nullopt) {
+    if (auto word = is_new ? witness.word(frame, fenced) : std::nullopt) {
+      word->settings = progress.settings.of(settings_at(plan, id, frame), id);
       witness.on_sent(receiver->id, frame);
       send_small(now, route, PacketHeader::of(PacketKind::kWord, id, frame), pack(*word));
     }
@@ -155,6 +156,7 @@ ShowTime OutputSender::work_on(ShowTime now, const RouterPlan& plan, const Frame
   Layers layers;
   if (!lacking.now.empty() || (!frame.result() && lacking.later == ShowTime::max())) {
     layers = job.gather(*plan.show, kit_, shared_);
+    layers.settings = progress.settings.of(job.cut.settings_of(job.flow, *plan.show), job.flow);
     // It may have been cut away from because it is dead, so the new sound does not wait to the last for it.
     if (layers.lacks_outgoing && now < job.timeline.overdue()) return job.timeline.overdue();
     if (!layers.missing && !lacking.now.empty()) join_and_send(now, job, layers, lacking.now, progress);
@@ -167,7 +169,7 @@ ShowTime OutputSender::work_on(ShowTime now, const RouterPlan& plan, const Frame
       job.flow, frame.result().value_or(job.is_ahead() ? SendResult::kUncommitted : SendResult::kPicture)};
   if (layers.missing && !job.is_ahead()) {
     outcome = {job.flow, SendResult::kRepeat, *layers.missing};
-    send_marker(now, plan, job.flow, job.frame);
+    send_marker(now, plan, job.flow, job.frame, layers.settings);
   }
   if (outcome.how == SendResult::kSpared) progress.witness.on_spared(job.frame);
   shared_.aired.post(detailed(outcome, job.frame, job.cut, layers.grains));
@@ -204,7 +206,8 @@ OutputSender::Lacking OutputSender::find_lacking(ShowTime now, const FrameJob& j
 
 void OutputSender::join_and_send(ShowTime now, const FrameJob& job, const Layers& layers,
                                  const std::vector<const Route*>& routes, Progress& progress) {
-  const GrainPtr picture = join_layers(layers.grains, job.salt(), job.is_ahead(), layers.may_vary);
+  const GrainPtr picture =
+      join_layers(layers.grains, job.salt(), job.is_ahead(), layers.may_vary, layers.settings);
   progress.witness.on_picture(job.frame, content_of(*picture), layers.may_vary);
   // After a cut several frames are ready at once, and they must not leave in one burst.
   const ShowTime start = std::max(now, progress.busy_until);
@@ -251,9 +254,12 @@ void OutputSender::send_picture(ShowTime start, const FrameTimeline& timeline, I
                .deadline = kit_.timebase.mono(timeline.last_packet())});
 }
 
-void OutputSender::send_marker(ShowTime now, const RouterPlan& plan, Id flow, FrameNumber frame) {
+void OutputSender::send_marker(ShowTime now, const RouterPlan& plan, Id flow, FrameNumber frame,
+                               std::uint32_t settings) {
+  PacketHeader header = PacketHeader::of(PacketKind::kRepeat, flow, frame);
+  header.version = settings;
   for (const Route& route : plan.routes.at(plan.show->output_flows.at(flow).output))
-    send_small(now, route, PacketHeader::of(PacketKind::kRepeat, flow, frame), {});
+    send_small(now, route, header, {});
   kit_.observer->on_marker_sent(flow, frame);
 }
 

@@ -6,6 +6,7 @@
 #include "router/frame_job.h"
 #include "router/rationed_sender.h"
 #include "router/twin_witness.h"
+#include "show/packet_settings.h"
 
 namespace framelock {
 
@@ -39,6 +40,7 @@ class OutputSender {
     FrameNumber oldest = 0;               ///< The first that is not yet due.
     std::map<FrameNumber, Frame> frames;  ///< From `oldest` on.
     ShowTime busy_until;                  ///< When all that it has sent will have left.
+    PacketSettingsCache settings;
     TwinWitness witness;
     FrameNumber vouched = 0;  ///< The last frame of which the witness was asked.
   };
@@ -65,7 +67,7 @@ class OutputSender {
   /// It is paced as if it began at `start`.
   void send_picture(ShowTime start, const FrameTimeline& timeline, Id flow, FrameNumber frame,
                     GrainPtr picture, std::vector<SymbolGroup> groups);
-  void send_marker(ShowTime now, const RouterPlan& plan, Id flow, FrameNumber frame);
+  void send_marker(ShowTime now, const RouterPlan& plan, Id flow, FrameNumber frame, std::uint32_t settings);
   void send_small(ShowTime now, const Route& route, const PacketHeader& header, Bytes payload);
 
   WorkerKit& kit_;

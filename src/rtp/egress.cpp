@@ -7,6 +7,7 @@
 
 #include "io/descriptor.h"
 #include "io/patient_saver.h"
+#include "receiver/flow_settings.h"
 #include "rtp/destination.h"
 #include "rtp/sdp.h"
 #include "show/load.h"
@@ -55,17 +56,57 @@ class Sender final : public ServiceLoop {
     std::vector<Destination*> streams;
     std::string sdp;  ///< As it was last given to the saver.
     std::string error;
+    bool has_changed = false;
   };
   using Sessions = std::map<std::pair<Id, std::filesystem::path>, Session>;
 
+  /// A flow's streams keep to the settings of its last frame, until a frame comes that names others.
+  struct Flow {
+    KnownSettings known;
+    std::uint32_t in_use = 0;
+  };
+
   void on_show() override {
+    auto before = std::exchange(flows_, {});
+    for (const auto& [id, output] : show().outputs) {
+      if (!serves(id) || output.delivery_to(self()) == nullptr) continue;
+      for (const RtpOutput& setting : output.delivery_to(self())->rtp) {
+        if (const auto [flow, is_first] = flows_.try_emplace(setting.flow, before[setting.flow]); is_first)
+          flow->second.known.add(shared_show(), setting.flow);
+      }
+    }
+    make_streams(true);
+  }
+
+  const Show& show_of(Id flow) const {
+    const Flow* const sent = lookup(flows_, flow);
+    const Show* const in_use = sent != nullptr ? sent->known.find(sent->in_use) : nullptr;
+    return in_use != nullptr ? *in_use : show();
+  }
+
+  /// Each flow's destinations are those of the show that it is on.
+  Delivery delivery_of(const framelock::Output& output) const {
+    Delivery delivery = *output.delivery_to(self());
+    for (const Id flow : output.flows()) {
+      if (&show_of(flow) == &show()) continue;
+      const auto is_its_own = [&](const RtpOutput& setting) { return setting.flow == flow; };
+      const auto place = std::ranges::find_if(delivery.rtp, is_its_own) - delivery.rtp.begin();
+      std::erase_if(delivery.rtp, is_its_own);
+      std::ranges::copy_if(show_of(flow).outputs.at(output.id).delivery_to(self())->rtp,
+                           std::inserter(delivery.rtp, delivery.rtp.begin() + place), is_its_own);
+    }
+    return delivery;
+  }
+
+  /// Unless the show is new, only the sessions that get a new stream are set up again.
+  void make_streams(bool is_show_new) {
     std::map<Key, Destination> kept;
     Sessions sessions;
     std::vector<Key> added;
     for (const auto& [id, output] : show().outputs) {
-      const Delivery* const delivery = output.delivery_to(self());
-      if (delivery == nullptr || delivery->rtp.empty() || !serves(id)) continue;
-      for (const RtpOutput& setting : delivery->rtp) {
+      if (std::ranges::none_of(output.flows(), [&](Id flow) { return flows_.contains(flow); })) continue;
+      const Delivery delivery = delivery_of(output);
+      for (const RtpOutput& setting : delivery.rtp) {
         const OutputFlow& flow = show().output_flows.at(setting.flow);
         const Key key({id, flow.essence, flow.level}, {setting.layers, setting.from});
         if (const Destination* old = lookup(streams_, key);
@@ -75,16 +116,21 @@ class Sender final : public ServiceLoop {
         Destination& stream = entry->second;
         if (is_new) added.push_back(key);
         stream.take_up(setting, show().nodes.at(self()).has_twin());
-        const bool is_shared = std::ranges::count(delivery->rtp, setting.sdp, &RtpOutput::sdp) > 1;
+        const bool is_shared = std::ranges::count(delivery.rtp, setting.sdp, &RtpOutput::sdp) > 1;
         stream.set_session(is_shared ? output.first_name : "");
-        sessions[{id, setting.sdp}].streams.push_back(&stream);
+        Session& session = sessions[{id, setting.sdp}];
+        session.streams.push_back(&stream);
+        session.has_changed |= is_new || is_show_new;
       }
     }
     for (auto& [key, old] : sessions_) {
       Session* const session = lookup(sessions, key);
       session == nullptr ? saver_.forget(key.second) : session->sdp.swap(old.sdp);
+      if (session != nullptr) session->error.swap(old.error);
     }
-    for (auto& [key, session] : sessions) set_up(key.first, session);
+    for (auto& [key, session] : sessions) {
+      if (session.has_changed) set_up(key.first, session);
+    }
     sessions_ = std::move(sessions);
     const std::map<Key, Destination> ended = std::exchange(streams_, std::move(kept));
 
@@ -117,29 +163,42 @@ class Sender final : public ServiceLoop {
     if (!session.error.empty()) return;
     const framelock::Output& output = show().outputs.at(id);
     const std::filesystem::path& file = session.streams.front()->setting().sdp;
-    const std::string sdp = describe(show(), output, *output.delivery_to(self()), file, origins);
+    const std::string sdp = describe(show(), output, delivery_of(output), file, origins);
     if (std::exchange(session.sdp, sdp) != sdp)
       saver_.save(file, [file, sdp, writer = self()] { write_sdp_file(file, sdp, writer); });
   }
 
-  MonoTime on_poll(MonoTime /*now*/) override {
+  MonoTime on_poll(MonoTime now) override {
     MonoTime next = kNever;
     for (auto& [key, stream] : streams_) {
       MonoTime due = stream.poll(clock().now());
       while (stream.is_ready() && play_next(key, stream)) due = stream.poll(clock().now());
       next = std::min(next, due);
     }
-    return next;
+    if (!std::exchange(has_new_settings_, false)) return next;
+    make_streams(false);
+    return now;
   }
 
-  /// False if no frame is waiting.
+  /// False if no frame is waiting, or the stream must first be made anew.
   bool play_next(const Key& key, Destination& stream) {
     std::unique_lock lock(mutex_);
     std::deque<Playout>& waiting = waiting_.at(key);
     if (waiting.empty()) return false;
+    Flow& flow = flows_.at(stream.setting().flow);
+    const std::uint32_t settings = waiting.front().settings;
+    const bool is_known = settings == 0 || flow.known.find(settings) != nullptr;
+    if (is_known && settings != flow.in_use && has_finished(key.first, flow.in_use)) {
+      has_new_settings_ |= flow.known.find(settings) != &show_of(stream.setting().flow);
+      flow.in_use = settings;
+    }
+    if (has_new_settings_ || (is_known && settings != flow.in_use)) return false;
     const Playout playout = std::move(waiting.front());
     waiting.pop_front();
     lock.unlock();
+    flow.known.note_use(settings);
+    // The show reaches this thread a moment after the workers.
+    if (!is_known && show().nodes.at(self()).has_twin()) return true;
 
     std::vector<Bytes> layers;
     for (const GrainPtr& layer : playout.layers) {
@@ -147,12 +206,23 @@ class Sender final : public ServiceLoop {
       layers.emplace_back(copies_[layers.size()]);
     }
     // From the show and the frame's number alone, so that twins stamp alike while a delay glides.
-    const framelock::Output& output = show().outputs.at(std::get<Id>(key.first));
+    const Show& in_use = show_of(stream.setting().flow);
+    const framelock::Output& output = in_use.outputs.at(std::get<Id>(key.first));
     const auto age = [&](FrameNumber frame) {
-      return show().productions.at(output.production).delay_at(show().rate, frame) +
+      return in_use.productions.at(output.production).delay_at(show().rate, frame) +
              output.delivery_to(self())->window;
     };
     stream.play(playout, layers, {age(playout.frame), age(playout.frame + 1)});
+    return true;
+  }
+
+  /// Whether all of a level's streams have done with the settings in use. It needs the mutex.
+  bool has_finished(const Level& level, std::uint32_t in_use) const {
+    for (auto entry = waiting_.lower_bound({level, {}});
+         entry != waiting_.end() && entry->first.first == level; ++entry) {
+      if (!streams_.at(entry->first).is_ready()) return false;
+      if (!entry->second.empty() && entry->second.front().settings == in_use) return false;
+    }
     return true;
   }
 
@@ -186,6 +256,8 @@ class Sender final : public ServiceLoop {
   }
 
   PatientSaver saver_;
+  std::map<Id, Flow> flows_;
+  bool has_new_settings_ = false;
   std::map<Key, Destination> streams_;
   Sessions sessions_;
   std::array<Buffer, kMaxLayers> copies_;

@@ -41,6 +41,7 @@ class ServiceLoop {
   bool serves(Id subject) const;
   std::size_t index() const { return index_; }
   const Show& show() const { return *show_; }
+  const ShowPtr& shared_show() const { return show_; }
   Id self() const { return self_; }
   const Platform& clock() const { return clock_; }
   Loop& loop() { return loop_; }

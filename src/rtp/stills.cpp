@@ -109,4 +109,21 @@ Stills make_stills(const Show& show, const Stills& before, const StillsWanted& w
   return stills;
 }
 
+std::map<Id, GrainPtr> make_slates(const Show& show, Id receiver) {
+  Stills stills;
+  for (PictureToMake& picture : pictures_of(show)) {
+    std::erase_if(picture.outputs, [&](Id id) {
+      const Output& output = show.outputs.at(id);
+      const Delivery* delivery = output.delivery_to(receiver);
+      const auto is_still = [&](Id source) { return show.stills.contains(source); };
+      return delivery == nullptr || delivery->rtp.empty() ||
+             *std::ranges::find_if(output.fallback.sources, is_still) != picture.still->id;
+    });
+    if (!picture.outputs.empty()) make(show, picture, {}, stills);
+  }
+  std::map<Id, GrainPtr> slates;
+  for (const auto& [key, picture] : stills.pictures) slates[key.first] = picture;
+  return slates;
+}
+
 }  // namespace framelock::rtp

@@ -19,4 +19,7 @@ struct StillsWanted {
 /// One whose file is bad gets a fault, and keeps the picture that it had `before`, if its format is the same.
 Stills make_stills(const Show& show, const Stills& before = {}, const StillsWanted& wanted = {});
 
+/// By output that the receiver sends: the first still among its fallbacks, unless its file is bad.
+std::map<Id, GrainPtr> make_slates(const Show& show, Id receiver);
+
 }  // namespace framelock::rtp

@@ -5,6 +5,7 @@
 #include "interop/patch.h"
 #include "rtp/egress.h"
 #include "rtp/streams.h"
+#include "show/packet_settings.h"
 #include "show/setting.h"
 #include "show/shows.h"
 
@@ -63,7 +64,8 @@ class LiveDestinations : public testing::Test {
         Grain{.bytes = picture.size(), .symbol_bytes = picture.size(), .symbols = {picture.data()}});
     ++frame_;
     for (rtp::Egress* const egress : receivers)
-      egress->hand_on({id_of("world/out1"), frame_, false, {grain}, real_platform().now(), essence});
+      egress->hand_on(
+          {id_of("world/out1"), frame_, false, {grain}, real_platform().now(), essence, 0, {}, settings_});
     std::this_thread::sleep_for(100ms);
     for (std::size_t device = 0; device < devices_.size(); ++device) {
       const auto note = [&](const Batch& batch, Duration /*age*/) {
@@ -82,6 +84,7 @@ class LiveDestinations : public testing::Test {
   std::array<std::map<std::uint32_t, std::uint16_t>, 2> ends_;  ///< By timestamp.
   ReceiveSpace space_;
   FrameNumber frame_ = 0;
+  std::uint32_t settings_ = 0;  ///< That each frame names.
 };
 
 TEST_F(LiveDestinations, OneThatIsAddedOnAirHasTheSequenceNumbersOfTheRest) {
@@ -102,6 +105,30 @@ TEST_F(LiveDestinations, OneThatIsAddedOnAirHasTheSequenceNumbersOfTheRest) {
   }));
   const auto [timestamp, sequence] = *ends_[1].rbegin();
   EXPECT_EQ(ends_[0].at(timestamp), sequence);
+}
+
+TEST_F(LiveDestinations, ANewStampBeginsWithTheFirstFrameThatNamesIt) {
+  const Buffer picture = rtp::noise_picture(rtp::kJpeg, 1, 3000);
+  const auto stamped = [&](std::string_view stamp) {
+    return show(fmt::format(R"({{ to = "{0}", stamp = "{2}" }}, {{ to = "{1}", stamp = "{2}" }})",
+                            to_[0].to_string(), to_[1].to_string(), stamp));
+  };
+  const auto is_of_capture = [](const auto& end) { return end.first % 9000 == 0; };
+  rtp::Egress egress({stamped("capture"), id_of("hub/receiver")});
+  const auto play_some = [&](std::string_view named) {
+    settings_ = packet_settings_of(*stamped(named), id_of("world/out1"));
+    ends_ = {};
+    return eventually([&] {
+      play(egress, picture);
+      return ends_[0].size() > 2 && ends_[1].size() > 2;
+    });
+  };
+  ASSERT_TRUE(play_some("capture"));
+  egress.reload(stamped("playout"));
+  ASSERT_TRUE(play_some("capture"));
+  for (const auto& ends : ends_) EXPECT_TRUE(std::ranges::all_of(ends, is_of_capture));
+  ASSERT_TRUE(play_some("playout"));
+  for (const auto& ends : ends_) EXPECT_FALSE(is_of_capture(*ends.rbegin()));
 }
 
 TEST_F(LiveDestinations, DataHasTheSequenceNumbersOfATwinThatIsAddedOnAir) {

@@ -42,11 +42,13 @@ struct Tape final : Outlet {
     bool repeat = false;
     Buffer bytes;
     std::optional<PerLayer> sequences;
+    std::uint32_t settings = 0;
     bool operator==(const Frame&) const = default;
   };
 
   void hand_on(const Playout& playout) override {
-    Frame& frame = frames[{playout.essence, playout.frame}] = {playout.repeat, {}, playout.sequences};
+    Frame& frame =
+        frames[{playout.essence, playout.frame}] = {playout.repeat, {}, playout.sequences, playout.settings};
     if (!playout.layers.empty()) playout.layers.front()->copy_to(frame.bytes);
   }
   PerLayer count_packets(const Show& /*show*/, const Output& /*output*/,
@@ -105,6 +107,24 @@ struct Pair : Rig {
     return merged;
   }
 
+  /// Makes that file the next version of every node but the receivers.
+  void reload_senders(const Show& next) {
+    for (Machine& each : world.machines()) {
+      if (each.node() != nullptr && each.config().role != Role::kReceiver) each.reload(next);
+    }
+  }
+  /// How often something of a twin's frames has changed.
+  int changes_of(int side, Essence essence, auto Tape::Frame::*part) const {
+    int changes = 0;
+    const Tape::Frame* last = nullptr;
+    for (const auto& [key, frame] : tapes.at(side).frames) {
+      if (key.first != essence) continue;
+      changes += last != nullptr && last->*part != frame.*part ? 1 : 0;
+      last = &frame;
+    }
+    return changes;
+  }
+
   std::array<Tape, 2> tapes;
   std::deque<Disk> disks;
 };
@@ -133,6 +153,105 @@ TEST(TwinContent, OfTwoRoutersStillsBothPlayTheSame) {
     pair.sicken(percent);
     EXPECT_EQ(pair.watch(Essence::kPicture, 4s).fresh, 200) << percent;
   }
+}
+
+constexpr std::string_view kDarkCamera = R"(rtp = "239.1.1.1:5004", format = "jpeg 640x360")";
+constexpr std::string_view kWithBars = "format = \"jpeg 640x360\"\nfallback = [\"bars\"]";
+
+GrainPtr shaded(const Show& show, std::uint8_t shade) {
+  const auto pool = std::make_shared<SymbolPool>(symbol_bytes(show), 0, 4 * kMaxFrameBytes);
+  const Buffer picture(5000, shade);
+  return make_grain(pool, 2U * shade, {{picture}});
+}
+
+TEST(TwinContent, AStillThatIsOnAirChangesOnOneFrameThoughTheReplicasHaveItApart) {
+  for (const std::size_t late : {0, 1}) {
+    Pair pair(show_text(kDarkCamera, kWithBars));
+    const auto give_still = [&](Id router, const Show& show, std::uint8_t shade) {
+      dynamic_cast<Router&>(*pair.world.machine(router).node())
+          .set_stills({.pictures = {{{id_of("world/out1"), id_of("still/bars")}, shaded(show, shade)}},
+                       .file = show.digest});
+    };
+    const ShowPtr next =
+        parse_show(show_text(kDarkCamera, std::string(kWithBars) + "\nfallback_after_ms = 900"));
+    for (const Id router : next->productions.at(id_of("world")).routers) {
+      give_still(router, *pair.show, 1);
+      const bool is_late = router == next->outputs.at(id_of("world/out1")).replicas.at(late);
+      pair.world.after(is_late ? 11s : 9s, [&, router] {
+        give_still(router, *next, 2);
+        pair.world.machine(router).reload(*next);
+      });
+    }
+    pair.world.run_for(8s);
+    pair.tapes = {};
+    EXPECT_EQ(pair.watch(Essence::kPicture, 2s).fresh, 100);
+    EXPECT_EQ(pair.changes_of(0, Essence::kPicture, &Tape::Frame::bytes), 0);
+    EXPECT_EQ(pair.watch(Essence::kPicture, 2s).fresh, 100);
+    EXPECT_EQ(pair.changes_of(0, Essence::kPicture, &Tape::Frame::bytes), 1);
+  }
+}
+
+std::string stamped(std::string_view stamp) {
+  return show_text(
+      kSound,
+      fmt::format(
+          R"(sound = {{ format = "L24/48000/2", rtp = {{ to = "239.2.1.1:5004", twin.to = "239.3.1.1:5004", stamp = "{}" }} }})",
+          stamp));
+}
+
+TEST(TwinContent, NewSettingsBeginOnOneFrameHoweverLateATwinHasThem) {
+  for (const bool is_dark : {false, true}) {
+    for (const Duration late : {0s, 2s, 5s}) {
+      SCOPED_TRACE(fmt::format("{} {} ms", is_dark, to_ms(late)));
+      Pair pair(stamped("capture"));
+      if (is_dark) pair.machine("v1").kill();
+      const ShowPtr next = parse_show(stamped("playout"));
+      pair.reload_senders(*next);
+      pair.machine(kTwins[0]).reload(*next);
+      pair.world.after(late, [&] { pair.machine(kTwins[1]).reload(*next); });
+      EXPECT_EQ(pair.watch(Essence::kSound, 6s).gaps, 0);
+      for (const int side : {0, 1})
+        EXPECT_EQ(pair.changes_of(side, Essence::kSound, &Tape::Frame::settings), 1);
+    }
+  }
+}
+
+TEST(TwinContent, TwoThatBothLackTheNewSettingsGoOnWithTheOldAndSoDoesOneAlone) {
+  Pair pair(stamped("capture"));
+  pair.reload_senders(*parse_show(stamped("playout")));
+  EXPECT_EQ(pair.watch(Essence::kSound, 5s).fresh, 250);
+  pair.machine(kTwins[0]).kill();
+  pair.world.run_for(1s);
+  EXPECT_EQ(pair.watch(Essence::kSound, 1s).fresh, 50);
+}
+
+/// The receivers have restarted with these slates, while two routers are dead.
+Pair::Merged after_a_restart(Pair& pair, std::array<std::uint8_t, 2> shades) {
+  for (const char* router : {"london/r1", "london/r2"}) pair.machine(router).kill();
+  pair.world.run_for(1s);
+  pair.tapes = {};
+  for (const int side : {0, 1}) {
+    pair.start_twin(side);
+    dynamic_cast<Receiver&>(*pair.machine(kTwins.at(side)).node())
+        .set_slates({{id_of("world/out1"), shaded(*pair.show, shades.at(side))}});
+  }
+  pair.world.run_for(500ms);
+  EXPECT_THAT(pair.tapes[0].frames, testing::IsEmpty());
+  pair.world.run_for(4s);
+  return pair.watch(Essence::kPicture, 1s);
+}
+
+TEST(TwinContent, AReceiverWithNoLastPictureRepeatsItsSlateWithOrWithoutATwin) {
+  for (const bool has_twins : {false, true}) {
+    Pair pair(show_text(kDarkCamera, kWithBars, has_twins));
+    ASSERT_EQ(after_a_restart(pair, {7, 7}).repeats, 50);
+    EXPECT_EQ(pair.tapes[0].frames.rbegin()->second.bytes, Buffer(5000, 7));
+  }
+}
+
+TEST(TwinContent, OfTwoSlatesThatDifferNeitherIsSent) {
+  Pair pair(show_text(kDarkCamera, kWithBars));
+  EXPECT_EQ(after_a_restart(pair, {7, 8}).gaps, 50);
 }
 
 TEST(TwinContent, OneThatIsGainedInABreakSendsNoBlackBesideTheOthersRepeats) {

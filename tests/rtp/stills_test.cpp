@@ -45,6 +45,13 @@ struct StillsTest : testing::Test {
   Buffer jpeg = encode_image(colour_bars(64, 48), VideoFormat::parse("jpeg 64x48"), 1 << 20);
 };
 
+TEST_F(StillsTest, AReceiversSlateIsTheFirstStillAmongTheFallbacks) {
+  const ShowPtr show = show_with("[\"real/wide\", \"bars\", \"black\"]\nrtp.to = \"239.2.1.1:5004\"");
+  Buffer slate;
+  make_slates(*show, show->outputs.at(kOutput).deliveries.front().receiver).at(kOutput)->copy_to(slate);
+  EXPECT_EQ(slate, picture(make_stills(*show), "bars"));
+}
+
 TEST(FallbackSetting, IsInheritedFromTheProductionAndKeepsItsCameraWarm) {
   const ShowPtr show = parse_show(small_show() + R"(fallback = ["v2/cam1", "bars"]
       fallback_after_ms = 300
