@@ -75,9 +75,7 @@ void simulate_changes(const Options& options) {
   for_each_seed(options, options.overrides.seed.value_or(1), [&](std::uint64_t seed) {
     const sim::ChangeStormOutcome outcome = sim::play_change_storm(seed);
     const std::scoped_lock lock(mutex);
-    all.acknowledged += outcome.acknowledged;
-    all.applied += outcome.applied;
-    all.refused += outcome.refused;
+    for (const auto& [what, count] : outcome.counts) all.counts[what] += count;
     if (options.runs == 1) fmt::print("{}\n", fmt::join(outcome.story, "\n"));
     if (outcome.complaints.empty()) return;
     ++failed;
@@ -85,8 +83,8 @@ void simulate_changes(const Options& options) {
                fmt::join(outcome.complaints, "\n- "));
     std::fflush(stdout);
   });
-  fmt::print("{} of {} runs passed, with {} commands acknowledged, {} files applied and {} refused.\n",
-             options.runs - failed, options.runs, all.acknowledged, all.applied, all.refused);
+  for (const auto& [what, count] : all.counts) fmt::print("{:>10} {}\n", count, what);
+  fmt::print("{} of {} runs passed.\n", options.runs - failed, options.runs);
   if (failed > 0) throw CLI::RuntimeError(1);
 }
 

@@ -1,19 +1,18 @@
 // Random shows that are founded and then keep changing, while operators cut, book and lock, hubs are cut off
-// for long, the power fails, and routers come back on old, empty and foreign disks.
+// for long, the power fails, and routers come back on old, empty, copied and foreign disks.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
 namespace framelock::sim {
 
 struct ChangeStormOutcome {
-  std::vector<std::string> complaints;  ///< Each begins with its kind.
-  std::vector<std::string> story;       ///< Its applies and faults.
-  std::uint64_t acknowledged = 0;       ///< Commands.
-  std::uint64_t applied = 0;            ///< Files.
-  std::uint64_t refused = 0;
+  std::vector<std::string> complaints;          ///< Each begins with its kind.
+  std::vector<std::string> story;               ///< Its commands, applies and faults.
+  std::map<std::string, std::uint64_t> counts;  ///< Of each kind of thing that happened.
 };
 
 /// One seed in four has no fault and forces nothing, and must then lose no frame.

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "sim/show/storm_edition.h"
+#include "sim/show/storm_operators.h"
+
+namespace framelock::sim {
+
+/// In a storm of changes, founds the show, applies files and gives orders, and tells the checker of it.
+class StormEngineer {
+ public:
+  StormEngineer(StormStage& stage, StormOperators& operators) : stage_(stage), operators_(operators) {}
+
+  /// Runs the world until that is answered.
+  bool found();
+  /// Applies a random edit.
+  void change(bool may_force);
+  /// Adds or removes one of Edition::kComeAndGo, through that node.
+  void toggle(Id through, const std::string& name, bool is_forced);
+  /// Gives each order that a router's alarm asks for. `may_lose` if a disk has lost what it had saved.
+  void give_orders(bool may_lose);
+  /// Call it often. It shows the checker each new version, and has operators race it.
+  void watch();
+
+ private:
+  void apply(Node& through, const Edition& edition, const std::string& what, bool is_forced);
+  void order_catalogue(Desk& through);
+  Edition edition_at(const Node& node) const;
+
+  StormStage& stage_;
+  StormOperators& operators_;
+  std::map<Id, VersionPtr> watched_;
+  std::uint64_t raced_ = 1;  ///< The last version that operators have raced.
+  /// An order with no answer is given again, as two that differ could give one version two files.
+  std::optional<ShowFile> catalogue_order_;
+};
+
+}  // namespace framelock::sim
