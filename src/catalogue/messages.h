@@ -25,9 +25,9 @@ struct PartPiece {
 /// Topic::kApply. It is repeated until it is answered, and the catalogue's routers fetch the file's parts
 /// from the sender.
 struct ApplyRequest {
-  std::uint64_t follows = 0;
-  Digest digest{};
   FileListing file;
+
+  std::uint64_t follows() const { return file.approval.follows; }
 };
 
 /// Topic::kApplyAnswer.
@@ -37,11 +37,6 @@ struct ApplyReply {
 };
 
 inline constexpr std::string_view kNotSigned = "the file is not signed with this show's key";
-
-/// Whether the file goes straight to the routers, as there is no catalogue to take it to.
-inline bool begins_catalogue(const ShowFile& file) {
-  return file.approval.follows == 0 || file.approval.orders_catalogue;
-}
 
 /// Topic::kFounding. It is repeated, and gains each of its last two members in turn.
 struct FoundingRequest {

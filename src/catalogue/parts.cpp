@@ -1,23 +1,24 @@
 #include "catalogue/parts.h"
 
+#include <boost/endian/conversion.hpp>
+
+#include "catalogue/era.h"
 #include "wire/codec.h"
 
 namespace framelock {
 
-PartName name_of_part(Bytes part) { return {XXH3_64bits(part.data(), part.size()), part.size()}; }
-
-FileKey FileListing::key() const { return FileKey{name_of_part(encode(*this)).hash}; }
-
-std::vector<PartName> FileListing::parts() const {
-  std::vector<PartName> names{rest};
-  for (const auto& [still, name] : stills) names.push_back(name);
-  return names;
+FileKey key_of(const FileListing& listing) {
+  return FileKey{boost::endian::load_little_u64(name_of_part(encode(listing)).hash.data())};
 }
 
-bool FileListing::is_within_limits() const {
+bool is_within_limits(const FileListing& listing) {
   std::uint64_t bytes = 0;
-  for (const PartName& name : parts()) bytes += std::min(name.bytes, kMaxFileBytes + 1);
+  for (const PartName& name : listing.parts()) bytes += std::min(name.bytes, kMaxFileBytes + 1);
   return bytes <= kMaxFileBytes;
+}
+
+std::uint64_t first_version_of(const Approval& approval) {
+  return begins_catalogue(approval) ? version_after_order(approval.follows) : approval.follows + 1;
 }
 
 std::vector<PartName> VersionListing::parts() const {
@@ -26,50 +27,30 @@ std::vector<PartName> VersionListing::parts() const {
   return names;
 }
 
-PartName Shelf::put(Buffer bytes, Parts& held) {
+VersionListing take_apart(const Version& version, Parts& parts) {
+  return {version.show, version.number, take_apart(version.file, parts),
+          version.proposed ? std::optional(take_apart(*version.proposed, parts)) : std::nullopt,
+          version.applied_at};
+}
+
+std::optional<Version> assemble(const VersionListing& listing, const Parts& parts) {
+  auto file = assemble(listing.file, parts);
+  auto proposed = listing.proposed ? assemble(*listing.proposed, parts) : std::nullopt;
+  if (!file || proposed.has_value() != listing.proposed.has_value()) return std::nullopt;
+  return Version{listing.show, listing.number, *std::move(file), std::move(proposed), listing.applied_at};
+}
+
+void Shelf::put(Parts& held) {
   std::erase_if(parts_, [](const auto& entry) { return entry.second.expired(); });
-  const PartName name = name_of_part(bytes);
-  PartBytes part = find(name);
-  if (!part) parts_[name] = part = std::make_shared<const Buffer>(std::move(bytes));
-  held[name] = std::move(part);
-  return name;
-}
-
-FileListing Shelf::put(ShowFile file, Parts& held) {
-  FileListing listing;
-  for (auto& [still, bytes] : std::exchange(file.stills, {}))
-    listing.stills[still] = put(std::move(bytes), held);
-  listing.rest = put(encode(file), held);
-  return listing;
-}
-
-VersionListing Shelf::put(const Version& version, Parts& held) {
-  return {version.show, version.number, put(version.file, held),
-          version.proposed ? std::optional(put(*version.proposed, held)) : std::nullopt, version.applied_at};
+  for (auto& [name, part] : held) {
+    if (PartBytes known = find(name)) part = std::move(known);
+    parts_[name] = part;
+  }
 }
 
 PartBytes Shelf::find(const PartName& name) const {
   const auto* part = lookup(parts_, name);
   return part != nullptr ? part->lock() : nullptr;
-}
-
-std::optional<ShowFile> Shelf::assemble(const FileListing& listing) const {
-  const PartBytes rest = find(listing.rest);
-  auto file = rest ? decode<ShowFile>(*rest) : std::nullopt;
-  if (!file) return std::nullopt;
-  for (const auto& [still, name] : listing.stills) {
-    const PartBytes part = find(name);
-    if (!part) return std::nullopt;
-    file->stills[still] = *part;
-  }
-  return file;
-}
-
-std::optional<Version> Shelf::assemble(const VersionListing& listing) const {
-  auto file = assemble(listing.file);
-  auto proposed = listing.proposed ? assemble(*listing.proposed) : std::nullopt;
-  if (!file || proposed.has_value() != listing.proposed.has_value()) return std::nullopt;
-  return Version{listing.show, listing.number, *std::move(file), std::move(proposed), listing.applied_at};
 }
 
 }  // namespace framelock

@@ -2,33 +2,23 @@
 // still crosses each link once, however many versions have it.
 #pragma once
 
-#include <memory>
-
 #include "catalogue/file_key.h"
-#include "show/version.h"
+#include "show/file_parts.h"
 
 namespace framelock {
 
 /// Of all the parts of one show file together.
 inline constexpr std::uint64_t kMaxFileBytes = 256 << 20;
 
-struct PartName {
-  std::uint64_t hash = 0;
-  std::uint64_t bytes = 0;
+FileKey key_of(const FileListing& listing);
+bool is_within_limits(const FileListing& listing);
 
-  auto operator<=>(const PartName&) const = default;
-};
-
-PartName name_of_part(Bytes part);
-
-struct FileListing {
-  PartName rest;  ///< The encoded ShowFile, less its stills.
-  std::map<std::string, PartName> stills;
-
-  FileKey key() const;
-  std::vector<PartName> parts() const;
-  bool is_within_limits() const;
-};
+/// Whether the file goes straight to the routers, as there is no catalogue to take it to.
+inline bool begins_catalogue(const Approval& approval) {
+  return approval.follows == 0 || approval.orders_catalogue;
+}
+/// No earlier version can have the file.
+std::uint64_t first_version_of(const Approval& approval);
 
 /// A Version, with listings in place of its files.
 struct VersionListing {
@@ -41,23 +31,18 @@ struct VersionListing {
   std::vector<PartName> parts() const;
 };
 
-using PartBytes = std::shared_ptr<const Buffer>;
-/// Holding one keeps those parts on the shelf.
-using Parts = std::map<PartName, PartBytes>;
+// As for a file.
+
+VersionListing take_apart(const Version& version, Parts& parts);
+std::optional<Version> assemble(const VersionListing& listing, const Parts& parts);
 
 /// Finds any part that something in this node still holds.
 class Shelf {
  public:
-  /// Adds it to `held`.
-  PartName put(Buffer bytes, Parts& held);
-  FileListing put(ShowFile file, Parts& held);
-  VersionListing put(const Version& version, Parts& held);
+  /// A part that is on the shelf already takes the place of its like in `held`.
+  void put(Parts& held);
   /// Null if nothing holds it.
   PartBytes find(const PartName& name) const;
-
-  /// These two are empty if a part is missing, or makes no sense.
-  std::optional<ShowFile> assemble(const FileListing& listing) const;
-  std::optional<Version> assemble(const VersionListing& listing) const;
 
  private:
   std::map<PartName, std::weak_ptr<const Buffer>> parts_;

@@ -5,6 +5,8 @@
 #include <CLI/Error.hpp>
 
 #include "io/metrics_server.h"
+#include "io/side_thread.h"
+#include "node/versions.h"
 #include "router/router.h"
 #include "show/input_error.h"
 #include "show/secrets.h"
@@ -64,6 +66,8 @@ NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rt
     versions_.post(std::move(version));
     wake_main_thread();
   });
+  SideThread copier;
+  node.versions().run_aside = std::bind_front(&SideThread::post, &copier);
   host_.start(node, [this](std::exception_ptr failure) {
     failures_.post(std::move(failure));
     kill(getpid(), SIGTERM);

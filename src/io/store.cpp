@@ -113,8 +113,10 @@ void SqliteStore::put(std::string name, std::optional<Buffer> value, std::functi
 }
 
 void SqliteStore::enqueue(Waiting waiting) {
+  // A record may be large, and the control thread needs the lock for each save.
+  std::optional<Buffer> copy = waiting.record ? waiting.record->value : std::nullopt;
   const std::scoped_lock lock(mutex_);
-  if (waiting.record) records_.put(waiting.record->name, waiting.record->value);
+  if (waiting.record) records_.put(waiting.record->name, std::move(copy));
   waiting_.push_back(std::move(waiting));
   changed_.notify_one();
 }

@@ -5,19 +5,22 @@
 
 namespace framelock {
 
-Applier::Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done)
+Applier::Applier(Node& node, MonoTime now, FileListing file, Parts parts, Done done)
     : node_(node),
       is_off_air_(file.approval.is_off_air),
-      request_{file.approval.follows, digest, node.versions().parts().shelf().put(std::move(file), held_)},
+      held_(std::move(parts)),
+      request_{std::move(file)},
       done_(std::move(done)),
       began_(now),
       ask_at_(now) {
-  if (!request_.file.is_within_limits())
+  node.versions().parts().shelf().put(held_);
+  if (!is_within_limits(request_.file))
     answer_ = {ApplyResult::kRefused, 0, {"the show file and its stills are too large"}};
 }
 
 void Applier::hear(MonoTime now, Id router, const ApplyReply& reply) {
-  if (answer_ || reply.file != request_.file.key() || std::ranges::count(node_.show().catalogue, router) == 0)
+  if (answer_ || reply.file != key_of(request_.file) ||
+      std::ranges::count(node_.show().catalogue, router) == 0)
     return;
   settle(now, reply.answer);
 }
@@ -34,8 +37,9 @@ void Applier::hear(MonoTime /*now*/, Id router, const AdoptionReply& reply) {
 
 std::optional<MonoTime> Applier::poll(MonoTime now) {
   // The version that puts the file in force may get here before the catalogue's answer.
-  if (const VersionListing& newest = node_.versions().newest();
-      !answer_ && is_off_air_ && newest.number > request_.follows && newest.file.key() == request_.file.key())
+  if (const VersionListing& newest = node_.versions().newest(); !answer_ && is_off_air_ &&
+                                                                newest.number > request_.follows() &&
+                                                                key_of(newest.file) == key_of(request_.file))
     settle(now, {ApplyResult::kApplied, newest.number});
   const auto wake = !answer_ ? ask_catalogue(now) : adoptions_ ? ask_for_frames(now) : std::nullopt;
   if (!wake) done_(answer_.value_or(ApplyAnswer{}));

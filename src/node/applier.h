@@ -14,7 +14,7 @@ class Applier {
   /// asking of productions.
   static constexpr Duration kPatience = 15s;
 
-  Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done);
+  Applier(Node& node, MonoTime now, FileListing file, Parts parts, Done done);
 
   void hear(MonoTime now, Id router, const ApplyReply& reply);
   void hear(MonoTime now, Id router, const AdoptionReply& reply);

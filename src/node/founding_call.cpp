@@ -4,18 +4,21 @@
 
 namespace framelock {
 
-FoundingCall::FoundingCall(Node& node, MonoTime now, const Digest& digest, ShowFile file, Applier::Done done)
+FoundingCall::FoundingCall(Node& node, MonoTime now, const std::array<Id, 3>& routers, FileListing file,
+                           Parts parts, Applier::Done done)
     : node_(node),
-      era_{catalogue_era_of(version_after_order(file.approval.follows)), file.pins.catalogue},
-      request_{{file.approval.follows, digest, node.versions().parts().shelf().put(std::move(file), held_)},
-               node.host().wall(now)},
+      era_{catalogue_era_of(first_version_of(file.approval)), routers},
+      held_(std::move(parts)),
+      request_{{std::move(file)}, node.host().wall(now)},
       done_(std::move(done)),
       began_(now),
-      ask_at_(now) {}
+      ask_at_(now) {
+  node.versions().parts().shelf().put(held_);
+}
 
 void FoundingCall::hear(MonoTime now, Id router, const FoundingReply& reply) {
   const auto* place = std::ranges::find(era_.routers, router);
-  if (answer_ || reply.file != request_.file.file.key() || place == era_.routers.end()) return;
+  if (answer_ || reply.file != key_of(request_.file.file) || place == era_.routers.end()) return;
   if (reply.answer) {
     // Once one router has taken the version, it reaches the others whatever they had.
     if (!request_.is_agreed || reply.answer->result == ApplyResult::kApplied) answer_ = reply.answer;
@@ -30,7 +33,7 @@ void FoundingCall::hear(MonoTime now, Id router, const FoundingReply& reply) {
 bool FoundingCall::are_enough(MonoTime now, std::ptrdiff_t routers) {
   if (routers >= 2) two_since_ = std::min(two_since_, now);
   if (routers == std::ssize(era_.routers)) return true;
-  return request_.file.follows != 0 && routers >= 2 && now >= two_since_ + kWaitForThird;
+  return request_.file.follows() != 0 && routers >= 2 && now >= two_since_ + kWaitForThird;
 }
 
 std::optional<MonoTime> FoundingCall::poll(MonoTime now) {

@@ -11,7 +11,8 @@ class FoundingCall {
   /// An order waits this long for the third router. A founding needs all three.
   static constexpr Duration kWaitForThird = 2s;
 
-  FoundingCall(Node& node, MonoTime now, const Digest& digest, ShowFile file, Applier::Done done);
+  FoundingCall(Node& node, MonoTime now, const std::array<Id, 3>& routers, FileListing file, Parts parts,
+               Applier::Done done);
 
   void hear(MonoTime now, Id router, const FoundingReply& reply);
   /// Returns when to be polled next, or nothing once it has called back.

@@ -188,12 +188,15 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
 }
 
 void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
-  const Digest digest = digest_of(file);
-  post([this, digest, file = std::move(file), done = std::move(done)](MonoTime now) mutable {
-    if (begins_catalogue(file)) {
-      parts_->founding_calls.emplace_back(*this, now, digest, std::move(file), std::move(done));
+  const auto routers = file.pins.catalogue;
+  framelock::Parts held;
+  FileListing listing = take_apart(std::move(file), held);
+  post([this, routers, listing = std::move(listing), held = std::move(held),
+        done = std::move(done)](MonoTime now) {
+    if (begins_catalogue(listing.approval)) {
+      parts_->founding_calls.emplace_back(*this, now, routers, listing, held, done);
     } else {
-      parts_->appliers.emplace_back(*this, now, digest, std::move(file), std::move(done));
+      parts_->appliers.emplace_back(*this, now, listing, held, done);
     }
   });
 }

@@ -62,11 +62,14 @@ bool PartExchange::on_piece(MonoTime now, const Message& message) {
 
 void PartExchange::add(MonoTime now, PartFetch& fetch, const PartPiece& piece) {
   const PartName wanted = fetch.missing.back();
+  fetch.so_far.reserve(wanted.bytes);
+  fetch.namer.add(piece.bytes);
   fetch.so_far.insert(fetch.so_far.end(), piece.bytes.begin(), piece.bytes.end());
   if (piece.bytes.size() < kPieceBytes || fetch.so_far.size() >= wanted.bytes) {
     Buffer whole = std::exchange(fetch.so_far, {});
-    if (name_of_part(whole) != wanted) return;
-    shelf_.put(std::move(whole), fetch.held);
+    if (fetch.namer.finish() != wanted) return;
+    fetch.held[wanted] = std::make_shared<const Buffer>(std::move(whole));
+    shelf_.put(fetch.held);
     fetch.missing.pop_back();
   }
   fetch.progressed = fetch.ask_at = now;

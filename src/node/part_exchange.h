@@ -14,6 +14,7 @@ struct PartFetch {
   std::vector<PartName> missing;  ///< The last is on its way.
   Parts held;
   Buffer so_far;
+  PartNamer namer;  ///< Of that.
   MonoTime progressed;
   MonoTime ask_at;
 

@@ -42,9 +42,9 @@ class RecordTable {
       names.push_back(at->first);
     return names;
   }
-  void put(const std::string& name, const std::optional<Buffer>& value) {
+  void put(const std::string& name, std::optional<Buffer> value) {
     if (value) {
-      entries_[name] = *value;
+      entries_[name] = *std::move(value);
     } else {
       entries_.erase(name);
     }
@@ -63,7 +63,7 @@ class VolatileRecords final : public Records {
   std::optional<Buffer> get(std::string_view name) const override { return table_.get(name); }
   std::vector<std::string> names(std::string_view prefix) const override { return table_.names(prefix); }
   void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override {
-    table_.put(name, value);
+    table_.put(name, std::move(value));
     if (done) done();
   }
 

@@ -8,13 +8,22 @@
 
 namespace framelock {
 
-/// Saves a record, and wakes a thread when it is on disk. It may be destroyed before then.
+/// Runs jobs in order, where they hold up no control thread.
+using RunAside = std::function<void(std::function<void()> job)>;
+
+/// Makes a large record and saves it, and wakes a thread after each. It may be destroyed before then.
 class SavingRecord {
  public:
-  SavingRecord(Records& records, std::string name, Buffer value, Port& thread) {
-    records.put(std::move(name), std::move(value), [done = done_, &thread] {
-      *done = true;
+  SavingRecord(const RunAside& run_aside, Records& records, std::string name,
+               std::function<std::optional<Buffer>()> make, Port& thread) {
+    run_aside([&records, name = std::move(name), make = std::move(make), done = done_, &thread] {
+      std::optional<Buffer> value = make();
       thread.wake();
+      if (!value) return;
+      records.put(name, std::move(value), [done, &thread] {
+        *done = true;
+        thread.wake();
+      });
     });
   }
 

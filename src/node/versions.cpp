@@ -14,26 +14,36 @@ Versions::Versions(Node& node, Records& records) : node_(node), records_(records
   const auto record = records.get(kVersionRecord);
   auto version = record ? decode<Version>(*record) : std::nullopt;
   if (!version) return;
-  newest_ = parts_.shelf().put(*version, held_);
+  newest_ = take_apart(*version, held_);
+  parts_.shelf().put(held_);
+  published_digest_ = newest_.file.digest();
   published_number_ = version->number;
   published_.publish(std::make_shared<const Version>(*std::move(version)));
 }
 
-const Digest& Versions::published_digest() {
-  if (!published_digest_) published_digest_ = digest_of(published()->file);
-  return *published_digest_;
+bool Versions::is_signed(const FileListing& file) const {
+  return is_approved(file, node_.show().id, node_.show_key());
 }
 
 void Versions::take(MonoTime now, const VersionListing& listing) {
-  auto version = listing.number > newest_.number ? parts_.shelf().assemble(listing) : std::nullopt;
-  if (!version) return;
-  newest_ = listing;
+  if (listing.number <= newest_.number) return;
   Parts parts;
-  for (const PartName& name : listing.parts()) parts[name] = parts_.shelf().find(name);
-  held_before_ = std::exchange(held_, std::move(parts));
+  for (const PartName& name : listing.parts()) {
+    parts[name] = parts_.shelf().find(name);
+    if (!parts[name]) return;
+  }
+  newest_ = listing;
+  held_before_ = std::exchange(held_, parts);
   if (!save_ || save_->is_done()) unsaved_since_ = now;
-  save_.emplace(records_, std::string(kVersionRecord), encode(*version), node_.host().port(kControlThread));
-  unpublished_ = std::make_shared<const Version>(*std::move(version));
+  unpublished_ = std::make_shared<Latest<VersionPtr>>();
+  const auto make = [listing, parts, made = unpublished_]() -> std::optional<Buffer> {
+    auto version = assemble(listing, parts);
+    if (!version) return std::nullopt;
+    Buffer record = encode(*version);
+    made->publish(std::make_shared<const Version>(*std::move(version)));
+    return record;
+  };
+  save_.emplace(run_aside, records_, std::string(kVersionRecord), make, node_.host().port(kControlThread));
   tried_.clear();
   ask_at_ = now;
 }
@@ -44,19 +54,30 @@ bool Versions::on_message(MonoTime now, const Message& message) {
     return true;
   }
   auto listing = decode<VersionListing>(message.body);
-  if (!listing || !listing->file.is_within_limits() ||
-      (listing->proposed && !listing->proposed->is_within_limits()))
-    return false;
-  hear_listing(now, message.from, *std::move(listing));
-  return true;
+  return listing && hear_listing(now, message.from, *std::move(listing));
 }
 
-void Versions::hear_listing(MonoTime now, Id router, VersionListing listing) {
+/// No router can make up a file, or bring back one that another has since replaced.
+bool Versions::is_credible(const VersionListing& listing) const {
+  // The file that it has may be from before the show's key was replaced.
+  const auto is_good = [&](const FileListing& file) {
+    return key_of(file) == key_of(newest_.file) || (is_within_limits(file) && is_signed(file));
+  };
+  const std::uint64_t first = first_version_of(listing.file.approval);
+  return first >= first_version_of(newest_.file.approval) && first <= listing.number &&
+         catalogue_era_of(first) == catalogue_era_of(listing.number) && is_good(listing.file) &&
+         (!listing.proposed ||
+          (first_version_of(listing.proposed->approval) == listing.number && is_good(*listing.proposed)));
+}
+
+bool Versions::hear_listing(MonoTime now, Id router, VersionListing listing) {
   if (listing.number <= newest_.number || listing.show != node_.show().id ||
       (copying_ && !copying_->fetch->has_stalled(now)))
-    return;
+    return true;
+  if (!is_credible(listing)) return false;
   auto fetch = parts_.fetch(now, router, listing.parts());  // Before the last lets go of what it has got.
   copying_ = {std::move(listing), std::move(fetch)};
+  return true;
 }
 
 MonoTime Versions::poll(MonoTime now) {
@@ -96,9 +117,11 @@ std::optional<Id> Versions::choose_source(MonoTime now) {
 MonoTime Versions::publish(MonoTime now) {
   if (!unpublished_) return kNever;
   if (!save_->is_done() && now < unsaved_since_ + kSavePatience) return unsaved_since_ + kSavePatience;
-  const VersionPtr version = std::exchange(unpublished_, nullptr);
+  const VersionPtr version = *unpublished_->get();
+  if (!version) return kNever;
+  unpublished_.reset();
   published_number_ = version->number;
-  published_digest_.reset();
+  published_digest_ = newest_.file.digest();
   published_.publish(version);
   on_version(version);
   return kNever;

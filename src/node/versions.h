@@ -19,11 +19,15 @@ class Versions {
 
   /// Is given each newer version, in order, though some may be skipped.
   std::function<void(VersionPtr)> on_version = [](const VersionPtr& /*version*/) {};
-  /// The last that it was given, or else the one on disk at the start. Null if there is none.
+  /// For copying whole files. Set it before the node's threads start.
+  RunAside run_aside = [](const std::function<void()>& job) { job(); };
+  /// The last that `on_version` was given, or else the one on disk at the start. Null if there is none.
   VersionPtr published() const { return *published_.get(); }
   std::uint64_t published_number() const { return published_number_; }
   /// Of its file.
-  const Digest& published_digest();
+  const Digest& published_digest() const { return published_digest_; }
+  /// Whether it has the approval of the show's key.
+  bool is_signed(const FileListing& file) const;
 
   /// Its number is zero if the node has none. It may still be on its way to the disk.
   const VersionListing& newest() const { return newest_; }
@@ -33,7 +37,8 @@ class Versions {
 
   /// That router's probes tell of a newer version.
   void hear_of_newer(Id router) { ahead_.insert(router); }
-  /// Takes Topic::kVersionRequest and kVersion. False for a message that does not decode.
+  /// Takes Topic::kVersionRequest and kVersion. False for a message that does not decode, or a version that
+  /// no catalogue can have made.
   bool on_message(MonoTime now, const Message& message);
   MonoTime poll(MonoTime now);
   void add_status(MonoTime now, Status& status) const;
@@ -44,7 +49,8 @@ class Versions {
     std::shared_ptr<const PartFetch> fetch;
   };
 
-  void hear_listing(MonoTime now, Id router, VersionListing listing);
+  bool is_credible(const VersionListing& listing) const;
+  bool hear_listing(MonoTime now, Id router, VersionListing listing);
   MonoTime copy(MonoTime now);
   std::optional<Id> choose_source(MonoTime now);
   MonoTime publish(MonoTime now);
@@ -56,12 +62,12 @@ class Versions {
   VersionListing newest_;
   Parts held_;
   Parts held_before_;  ///< For a node that is still fetching them, and for a refused file that comes again.
-  VersionPtr unpublished_;
+  std::shared_ptr<Latest<VersionPtr>> unpublished_;  ///< It is filled once the version has been put together.
   std::optional<SavingRecord> save_;
   MonoTime unsaved_since_;
   Latest<VersionPtr> published_;
   std::uint64_t published_number_ = 0;
-  std::optional<Digest> published_digest_;  ///< Worked out when it is first wanted.
+  Digest published_digest_{};
 
   std::set<Id> ahead_;
   std::set<Id> tried_;  ///< Those of them that it has asked for this version.

@@ -54,7 +54,11 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
   const Duration delay =
       std::min(production.delay_at(show.rate, oldest), production.delay_at(show.rate, horizon));
   std::vector<Subscription> subscriptions;
+  std::set<const Show*> older_settings;
   for (const auto& [id, output] : *cut_list.outputs) {
+    for (const Cut& cut : output.cuts) {
+      if (cut.settings) older_settings.insert(cut.settings.get());
+    }
     // One that only the other routers' show files have is not made here.
     if (const Output* config = lookup(show.outputs, id))
       std::ranges::copy(frames_on_air(show, *config, output, delay, oldest, horizon),
@@ -70,7 +74,9 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
   }
   for (const Id camera : production.carried)
     subscriptions.push_back({camera, 0, kForever, Priority::kCarried, delay});
-  const Followers followers(show, production);
+  Followers followers(show, production);
+  // Until a version's frame, a cut brings the sounds that follow it by the older file.
+  for (const Show* older : older_settings) followers.add(*older, older->productions.at(production.id));
   for (const Id sound : followers.standing())
     subscriptions.push_back({sound, 0, kForever, Priority::kPreview, delay});
   for (std::size_t at = 0, leaders = subscriptions.size(); at < leaders; ++at) {

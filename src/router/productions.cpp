@@ -81,11 +81,11 @@ std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Messag
   switch (message.topic) {
     case Topic::kApply:
       return take<ApplyRequest>(message, [&](const ApplyRequest& request) {
-        if (keeper_ && request.file.is_within_limits()) keeper_->on_request(now, from, request);
+        if (keeper_ && is_within_limits(request.file)) keeper_->on_request(now, from, request);
       });
     case Topic::kFounding:
       return take<FoundingRequest>(message, [&](const FoundingRequest& request) {
-        if (request.file.file.is_within_limits()) founder_->on_request(now, from, request, keeper_.get());
+        if (is_within_limits(request.file.file)) founder_->on_request(now, from, request, keeper_.get());
       });
     case Topic::kAdoptionRequest:
       return take<AdoptionRequest>(message,

@@ -120,16 +120,9 @@ bool is_well_formed(const Adopt& adopt) {
          });
 }
 
-}  // namespace
-
-std::uint64_t Adoption::file_at(FrameNumber frame) const {
-  const auto after = files.upper_bound(frame);
-  return files.empty() ? 0 : (after == files.begin() ? after : std::prev(after))->second;
-}
-
-void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   Adoption& adoption = state.adoption;
-  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
+  adoption.coming.reset();
   state.rate = adopt.rate;
   adoption.version = adopt.version;
   adoption.reviewed.reset();
@@ -139,9 +132,10 @@ void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
 
   std::erase_if(state.outputs, [&](const auto& output) {
     const OutputShape* shape = lookup(adopt.outputs, output.first);
-    return shape == nullptr || shape->initial.size() != output.second.layers();
+    return shape == nullptr || (!shape->initial.empty() && shape->initial.size() != output.second.layers());
   });
   for (const auto& [id, shape] : adopt.outputs) {
+    if (shape.initial.empty()) continue;
     const auto [entry, is_new] = state.outputs.try_emplace(id);
     OutputState& output = entry->second;
     if (is_new) {
@@ -154,10 +148,39 @@ void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   note_adoption(state, adopt);
 }
 
+}  // namespace
+
+std::uint64_t Adoption::file_at(FrameNumber frame) const {
+  const auto after = files.upper_bound(frame);
+  return files.empty() ? 0 : (after == files.begin() ? after : std::prev(after))->second;
+}
+
+bool has_shape(const ScheduleState& state, Id output, const OutputShape& shape) {
+  const OutputState* held = lookup(state.outputs, output);
+  return held != nullptr && held->layers() == shape.initial.size() &&
+         held->sound_levels == shape.sound.size() && held->marks == shape.sound;
+}
+
+void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+  Adoption& adoption = state.adoption;
+  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
+  if (!adopt.instalment) return adopt_whole(state, tick, adopt);
+  if (adopt.instalment->follows != adoption.version ||
+      (adoption.coming && adoption.coming->version > adopt.version))
+    return;
+  Adopt so_far = adopt;
+  if (adoption.coming && adoption.coming->version == adopt.version) {
+    so_far.outputs.merge(adoption.coming->outputs);
+    so_far.sounds.merge(adoption.coming->sounds);
+  }
+  if (so_far.outputs.size() >= adopt.instalment->outputs) return adopt_whole(state, tick, so_far);
+  adoption.coming = std::move(so_far);
+}
+
 void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
   Adoption& adoption = state.adoption;
   if (review.version != adoption.version || adoption.reviewed || !is_frame(review.cold)) return;
-  adoption.reviewed = tick;
+  if (!review.has_more) adoption.reviewed = tick;
   if (!review.objections.empty()) adoption.objections = review.objections;
 
   std::map<Id, std::map<std::pair<Level, Id>, Id>> by_output;

@@ -22,15 +22,22 @@ struct SoundRules {
   std::uint64_t are_as_in_file = 0;
 };
 
+/// Of an Adopt that lists only some outputs, or leaves out shapes that the state has.
+struct Instalment {
+  std::uint64_t follows = 0;  ///< It counts only while the state has this version.
+  std::uint32_t outputs = 0;  ///< The version is adopted once so many have been listed.
+};
+
 /// The first entry. From here on, only commands that this version has judged count. It never fails.
 struct Adopt {
   std::uint64_t version = 0;
   std::uint64_t file = 0;  ///< Show::digest.
   Rate rate;
-  FrameNumber cold = 0;  ///< From this frame on, any of the production's sources arrives.
-  std::map<Id, OutputShape> outputs;
+  FrameNumber cold = 0;                 ///< From this frame on, any of the production's sources arrives.
+  std::map<Id, OutputShape> outputs;    ///< An empty shape stands for the one that the state has.
   std::vector<std::string> objections;  ///< To the file that the version proposes, as far as they are known.
   std::map<Id, SoundRules> sounds;      ///< By output.
+  std::optional<Instalment> instalment;
 };
 
 /// A source that an output's level has, and may no longer have.
@@ -50,6 +57,7 @@ struct Review {
   FrameNumber cold = 0;  ///< As in Adopt.
   std::set<Misfit> misfits;
   std::vector<std::string> objections;
+  bool has_more = false;  ///< There are too many misfits for one entry, so another must follow.
 };
 
 /// The part of a production's state that says which version it follows.
@@ -60,11 +68,15 @@ struct Adoption {
   std::map<FrameNumber, std::uint64_t> files;
   std::optional<FrameNumber> reviewed;  ///< The tick of this version's Review.
   std::vector<std::string> objections;  ///< Once there is one, they stay until the next version.
+  std::optional<Adopt> coming;          ///< The instalments so far, of a later version.
 
   /// Zero before the first Adopt.
   std::uint64_t file_at(FrameNumber frame) const;
   bool is_before(std::uint64_t other) const { return files.empty() || version < other; }
 };
+
+/// Whether an Adopt may leave that shape out.
+bool has_shape(const ScheduleState& state, Id output, const OutputShape& shape);
 
 /// Each of these does nothing if it has come too late.
 void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt);

@@ -27,7 +27,9 @@ Id data_on(const Show& show, const Sources& sources) {
   return camera != nullptr && camera->data ? camera->data->flow : Id{};
 }
 
-Followers::Followers(const Show& show, const Production& production) : show_(show) {
+Followers::Followers(const Show& show, const Production& production) : show_(show) { add(show, production); }
+
+void Followers::add(const Show& show, const Production& production) {
   for (const Id id : production.outputs) {
     const Output& output = show.outputs.at(id);
     has_data_ |= output.data.has_value();

@@ -20,6 +20,8 @@ Id data_on(const Show& show, const Sources& sources);
 class Followers {
  public:
   Followers(const Show& show, const Production& production);
+  /// Also those that follow by another version's settings.
+  void add(const Show& show, const Production& production);
 
   /// None unless it is a camera.
   std::vector<Id> of(Id source) const;

@@ -1,8 +1,7 @@
 #include "show/version.h"
 
-#include <openssl/sha.h>
-
 #include "show/destination_numbers.h"
+#include "show/file_parts.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 #include "wire/codec.h"
@@ -18,8 +17,13 @@ struct Signed {
   Approval approval;
 };
 
-Buffer signed_bytes(const ShowFile& file, ShowId show) {
-  Signed what{.show = show, .digest = digest_of(file), .approval = file.approval};
+FileListing listing_of(const ShowFile& file) {
+  Parts parts;
+  return take_apart(file, parts);
+}
+
+Buffer signed_bytes(const FileListing& file, ShowId show) {
+  Signed what{.show = show, .digest = file.digest(), .approval = file.approval};
   what.approval.signature = {};
   return encode(what);
 }
@@ -72,21 +76,18 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
 
 }  // namespace
 
-Digest digest_of(const ShowFile& file) {
-  ShowFile unapproved = file;
-  unapproved.approval = {};
-  const Buffer bytes = encode(unapproved);
-  Digest digest{};
-  SHA256(bytes.data(), bytes.size(), digest.data());
-  return digest;
-}
+Digest digest_of(const ShowFile& file) { return listing_of(file).digest(); }
 
 void sign(ShowFile& file, ShowId show, const SigningKey& key) {
-  file.approval.signature = key.sign(signed_bytes(file, show));
+  file.approval.signature = key.sign(signed_bytes(listing_of(file), show));
 }
 
 bool is_approved(const ShowFile& file, ShowId show, const PublicKey& key) {
-  return is_signed_by(key, signed_bytes(file, show), file.approval.signature);
+  return is_approved(listing_of(file), show, key);
+}
+
+bool is_approved(const FileListing& listing, ShowId show, const PublicKey& key) {
+  return is_signed_by(key, signed_bytes(listing, show), listing.approval.signature);
 }
 
 ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, const NameService& names) {

@@ -35,6 +35,35 @@ TEST_F(Adopting, EndsAnOutputWhichNoOlderVersionBringsBack) {
   EXPECT_THAT(state.outputs, ElementsAre(Key(kOut1)));
 }
 
+TEST_F(Adopting, ByInstalmentsChangesNothingUntilTheLastAndKeepsShapesThatAreLeftOut) {
+  const FrameNumber kept = press("anna", take(kOut1, 7)).frame;
+  const auto instalment = [&](std::uint64_t version, std::uint64_t follows, Id output,
+                              const Sources& initial) {
+    Adopt adopt = adopt_of({{output, initial}}, tick, version);
+    adopt.instalment = {follows, 2};
+    enter({.adopt = adopt});
+    return state.adoption.version;
+  };
+  const std::uint64_t before = state.adoption.version;
+  constexpr Id kOut9{909};
+  EXPECT_EQ(instalment(5, before, kOut2, {}), before);
+  EXPECT_EQ(instalment(6, before, kOut9, {camera(3)}), before);
+  EXPECT_EQ(instalment(5, before, kOut1, {}), before);
+  EXPECT_EQ(instalment(6, before + 1, kOut1, {}), before);
+  EXPECT_FALSE(state.outputs.contains(kOut9));
+  EXPECT_EQ(instalment(6, before, kOut1, {}), 6);
+  EXPECT_THAT(state.outputs, testing::UnorderedElementsAre(Key(kOut1), Key(kOut9)));
+  EXPECT_THAT(sources_at(kOut1, kept), ElementsAre(camera(7)));
+}
+
+TEST_F(Adopting, IsNotReviewedWhileThereAreMoreMisfits) {
+  enter({.adopt = adopt_of(kWith, tick, 5)});
+  enter({.review = Review{.version = 5, .cold = tick, .has_more = true}});
+  EXPECT_FALSE(state.adoption.reviewed);
+  review({});
+  EXPECT_TRUE(state.adoption.reviewed);
+}
+
 TEST_F(Adopting, BeginsAnOutputAfreshWhenItIsAddedAgainOrHasOtherLayersAndLeavesTheRest) {
   const FrameNumber kept = press("anna", take(kOut1, 7)).frame;
   for (const Changes& between : {kWithout, kWith}) {

@@ -1,6 +1,7 @@
 // How a file comes into force, and reaches every node.
 #include <numeric>
 
+#include "node/versions.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -123,6 +124,83 @@ TEST(Catalogue, RefusesAFileThatTheShowsKeyHasNotSigned) {
     EXPECT_THAT(apply_signed(studio, file).objections,
                 ElementsAre(HasSubstr("not signed with this show's key")));
   EXPECT_EQ(version_at(studio, "a/r1"), 1);
+}
+
+TEST(Catalogue, FetchesNothingOfAFileThatIsNotSigned) {
+  for (const bool orders_catalogue : {false, true}) {
+    Studio studio;
+    std::size_t bytes_sent = 0;
+    studio.world.tap = [&](const Machine& sender, const Address& /*from*/, const Batch& batch) {
+      if (sender.config().name == "a/desk") bytes_sent += batch.bytes.size();
+      return true;
+    };
+    ShowFile file = approved(studio, with_camera(text_at(studio), 5));
+    file.approval.orders_catalogue = orders_catalogue;
+    studio.cluster.engineer().sign(file);
+    file.stills["still/slate.png"] = Buffer(1 << 20);
+    EXPECT_EQ(apply_signed(studio, file).result, ApplyResult::kRefused);
+    EXPECT_LT(bytes_sent, 20'000);
+  }
+}
+
+TEST(Catalogue, NoNodeTakesARoutersVersionWhoseFileIsAlteredOrHasBeenReplaced) {
+  for (const bool is_altered : {false, true}) {
+    Studio studio;
+    Version version = *studio.desk().version();
+    apply_text(studio, with_camera(text_at(studio), 5));
+    if (is_altered) (version = *studio.desk().version()).file.text += "\n# Altered.";
+    version.number = 7;
+    stop(studio, {"a/r2"});
+    studio.cluster.disk(id_of("a/r2")).contents.records.put(std::string(kVersionRecord), encode(version));
+    start(studio, {"a/r2"});
+    studio.world.run_for(4s);
+    for (const std::string& node : kNodes)
+      EXPECT_EQ(version_at(studio, node), node == "a/r2" ? 7 : 2) << node;
+  }
+}
+
+TEST(Catalogue, CopiesFilesAsideHoweverLongThatTakes) {
+  Studio studio;
+  int jobs = 0;
+  for (const std::string& node : kNodes) {
+    machine_of(studio, node).node()->versions().run_aside = [&](std::function<void()> job) {
+      ++jobs;
+      studio.world.after(1500ms, std::move(job));
+    };
+  }
+  const FrameNumber first = studio.leaving_in(0s);
+  const std::string next = with_camera(text_at(studio), 5);
+  EXPECT_EQ(apply_text(studio, next).result, ApplyResult::kApplied);
+  studio.world.run_for(2s);
+  expect_all_on(studio, 2, next);
+  EXPECT_GE(jobs, std::ssize(kNodes) + std::ssize(kRouters));
+  EXPECT_EQ(repeats_from(studio, first), 0);
+}
+
+TEST(Catalogue, ARetryOfAFileThatHasSinceBeenUndoneChangesNothing) {
+  Studio studio;
+  const std::string opening = text_at(studio);
+  const ShowFile file = approved(studio, with_camera(opening, 5));
+  ASSERT_EQ(apply_signed(studio, file).version, 2);
+  ASSERT_EQ(apply_text(studio, opening, Insistence::kForce).version, 3);
+  EXPECT_EQ(apply_signed(studio, file).version, 2);
+  expect_all_on(studio, 3, opening);
+}
+
+TEST(Catalogue, AFileThatAddsManyLevelsIsAdoptedByInstalmentsAndCostsNoFrame) {
+  Studio studio("", R"(, { name = "far", outputs = 1, deliver = ["b"] })", 0.01, 1);
+  std::string levels;
+  for (std::size_t level = 0; level < kMaxSoundLevels; ++level) levels += R"({ format = "L24/48000/1" },)";
+  std::string outputs = "output = [";
+  for (int output = 2; output <= 100; ++output)
+    outputs += fmt::format(R"({{ name = "out{}", initial = "v1/cam1", deliver = "b", sound = [{}] }},)",
+                           output, levels);
+  stop(studio, {"b/receiver"});
+  const FrameNumber first = studio.leaving_in(0s);
+  EXPECT_TRUE(apply_text(studio, replaced(text_at(studio), "output = [", outputs)).frames.contains(kHome));
+  EXPECT_EQ(studio.view().view->outputs.size(), 100);
+  EXPECT_EQ(studio.shown(studio.press(Take{to(2)}).frame), "v1/cam2");
+  EXPECT_EQ(repeats_from(studio, first), 0);
 }
 
 TEST(Catalogue, MakesNoVersionUntilTwoDisksHaveTheFile) {

@@ -22,37 +22,34 @@ Candidates::Candidates(Node& node, Records& records, MonoTime now) : node_(node)
     auto file = decode<ShowFile>(records.get(name).value());
     if (!file) continue;
     Parts held;
-    const FileListing listing = node.versions().parts().shelf().put(*file, held);
+    const FileListing listing = take_apart(*std::move(file), held);
+    node.versions().parts().shelf().put(held);
     // The earlier process may have vouched for it in a tick that is still to be committed.
-    candidates_[listing.key()] = {.listing = listing,
-                                  .follows = file->approval.follows,
-                                  .asked_at = now - kAskedFor,
-                                  .asked = file->approval.asked,
-                                  .held = held};
+    candidates_[key_of(listing)] = {.listing = listing, .asked_at = now - kAskedFor, .held = held};
   }
 }
 
 bool Candidates::take(MonoTime now, Id from, const ApplyRequest& request) {
-  const FileKey key = request.file.key();
-  if (!candidates_.contains(key) && candidates_.size() >= 2 * catalogue::kMostCandidates) return true;
-  Candidate& candidate = candidates_.try_emplace(key, Candidate{request.file, request.follows}).first->second;
-  candidate.asked_at = now;
-  if (candidate.asked) return true;
-
-  PartExchange& parts = node_.versions().parts();
-  if (!candidate.fetch || (candidate.fetch->source != from && candidate.fetch->has_stalled(now)))
-    candidate.fetch = parts.fetch(now, from, request.file.parts());
-  if (!candidate.fetch->is_done()) return true;
-  const auto file = parts.shelf().assemble(request.file);
-  const VersionPtr in_force = node_.versions().published();
-  if (!file || file->approval.follows != request.follows || begins_catalogue(*file) ||
-      !is_approved(*file, in_force->show, in_force->file.show_key)) {
-    candidates_.erase(key);
-    return false;
+  Versions& versions = node_.versions();
+  const FileKey key = key_of(request.file);
+  if (!candidates_.contains(key)) {
+    if (begins_catalogue(request.file.approval) || !versions.is_signed(request.file)) return false;
+    if (candidates_.size() >= 2 * catalogue::kMostCandidates) return true;
   }
-  candidate.asked = file->approval.asked;
+  Candidate& candidate = candidates_.try_emplace(key, Candidate{request.file}).first->second;
+  candidate.asked_at = now;
+  if (!candidate.held.empty()) return true;
+
+  if (!candidate.fetch || (candidate.fetch->source != from && candidate.fetch->has_stalled(now)))
+    candidate.fetch = versions.parts().fetch(now, from, request.file.parts());
+  if (!candidate.fetch->is_done()) return true;
   candidate.held = std::exchange(candidate.fetch, nullptr)->held;
-  candidate.save.emplace(records_, record_of(key), encode(*file), node_.host().port(kControlThread));
+  const auto make = [listing = candidate.listing, parts = candidate.held] {
+    const auto file = assemble(listing, parts);
+    return file ? std::optional(encode(*file)) : std::nullopt;
+  };
+  candidate.save.emplace(versions.run_aside, records_, record_of(key), make,
+                         node_.host().port(kControlThread));
   return true;
 }
 
@@ -60,28 +57,33 @@ std::vector<catalogue::Entry> Candidates::vouches(MonoTime now, const catalogue:
   std::vector<catalogue::Entry> entries;
   const Id self = node_.self().id;
   for (const auto& [key, candidate] : candidates_) {
+    const Approval& approval = candidate.listing.approval;
     const Id* first = lookup(state.candidates, key);
-    const bool is_on_disk = candidate.asked && (!candidate.save || candidate.save->is_done());
-    if (is_on_disk && candidate.follows == state.version && candidate.asked_at > now - kAskedFor &&
+    const bool is_on_disk = !candidate.held.empty() && (!candidate.save || candidate.save->is_done());
+    if (is_on_disk && approval.follows == state.version && candidate.asked_at > now - kAskedFor &&
         (first == nullptr || *first != self))
-      entries.emplace_back(catalogue::Vouch{candidate.follows, self, {key, *candidate.asked}});
+      entries.emplace_back(catalogue::Vouch{approval.follows, self, {key, approval.asked}});
   }
   return entries;
 }
 
 const FileListing* Candidates::find(FileKey key) const {
   const Candidate* candidate = lookup(candidates_, key);
-  return candidate != nullptr && candidate->asked ? &candidate->listing : nullptr;
+  return candidate != nullptr && !candidate->held.empty() ? &candidate->listing : nullptr;
 }
 
 void Candidates::tidy(MonoTime now, const catalogue::State& state) {
   std::erase_if(candidates_, [&](const auto& entry) {
     const auto& [key, candidate] = entry;
+    const std::uint64_t follows = candidate.listing.approval.follows;
     // The newer version was saved first, and has the file if it is wanted.
-    const bool is_passed = node_.versions().newest().number > candidate.follows;
-    const bool is_abandoned = state.version == candidate.follows && !state.candidates.contains(key) &&
-                              candidate.asked_at < now - kKeptFor;
-    if ((is_passed || is_abandoned) && candidate.asked) records_.put(record_of(key), std::nullopt, {});
+    const bool is_passed = node_.versions().newest().number > follows;
+    const bool is_abandoned =
+        state.version == follows && !state.candidates.contains(key) && candidate.asked_at < now - kKeptFor;
+    if ((is_passed || is_abandoned) && !candidate.held.empty()) {
+      node_.versions().run_aside(
+          [&records = records_, name = record_of(key)] { records.put(name, std::nullopt, {}); });
+    }
     return is_passed || is_abandoned;
   });
 }

@@ -11,7 +11,7 @@ class Candidates {
   /// Reads those that an earlier process saved.
   Candidates(Node& node, Records& records, MonoTime now);
 
-  /// Fetches, checks and saves the file, which must follow the node's newest version. It takes several calls.
+  /// Checks, fetches and saves the file, which must follow the node's newest version. It takes several calls.
   /// False if the file does not have the approval of the show's key.
   bool take(MonoTime now, Id from, const ApplyRequest& request);
   /// For each file that is on disk, that is still being asked for, and that this router has yet to vouch for.
@@ -24,11 +24,9 @@ class Candidates {
  private:
   struct Candidate {
     FileListing listing;
-    std::uint64_t follows = 0;
     MonoTime asked_at = MonoTime::min();
     std::shared_ptr<const PartFetch> fetch;
-    /// These three are set once it has all come, and been checked.
-    std::optional<std::set<Id>> asked;
+    /// These two are set once it has all come.
     Parts held;
     std::optional<SavingRecord> save;  ///< Empty if it was read from the disk.
   };

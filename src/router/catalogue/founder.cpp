@@ -6,10 +6,10 @@ void CatalogueFounder::on_request(MonoTime now, Id from, const FoundingRequest& 
                                   CatalogueKeeper* keeper) {
   Versions& versions = node_.versions();
   if (versions.published_number() != versions.newest().number) return;
-  const bool has_it = versions.published_number() == version_after_order(request.file.follows) &&
-                      versions.published_digest() == request.file.digest;
+  const bool has_it = versions.published_number() == version_after_order(request.file.follows()) &&
+                      versions.published_digest() == request.file.file.digest();
   if (auto reply = has_it ? begin_era(now, request, keeper) : consider(now, from, request)) {
-    reply->file = request.file.file.key();
+    reply->file = key_of(request.file.file);
     node_.call(now, from, Topic::kFoundingAnswer, *reply);
   }
 }
@@ -18,25 +18,18 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
                                                         const FoundingRequest& request) {
   Versions& versions = node_.versions();
   const std::uint64_t newest = versions.newest().number;
-  if (newest > request.file.follows) return FoundingReply{.answer = {{ApplyResult::kOvertaken, newest}}};
+  if (newest > request.file.follows()) return FoundingReply{.answer = {{ApplyResult::kOvertaken, newest}}};
   const FileListing& listing = request.file.file;
-  if (!fetch_ || fetching_ != listing.key() || (fetch_->source != from && fetch_->has_stalled(now))) {
+  if (!fetch_ || fetching_ != key_of(listing) || (fetch_->source != from && fetch_->has_stalled(now))) {
+    if (!begins_catalogue(listing.approval) || !versions.is_signed(listing))
+      return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {std::string(kNotSigned)}}}};
     fetch_ = versions.parts().fetch(now, from, listing.parts());
-    fetching_ = listing.key();
-    is_approved_ = false;
+    fetching_ = key_of(listing);
   }
   if (!fetch_->is_done()) return std::nullopt;
-  if (!is_approved_) {
-    const auto file = versions.parts().shelf().assemble(listing);
-    const VersionPtr in_force = versions.published();
-    is_approved_ = file && file->approval.follows == request.file.follows && begins_catalogue(*file) &&
-                   is_approved(*file, node_.show().id, in_force ? in_force->file.show_key : node_.show_key());
-  }
-  if (!is_approved_)
-    return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {std::string(kNotSigned)}}}};
   if (request.is_agreed) {
     versions.take(now, {.show = node_.show().id,
-                        .number = version_after_order(request.file.follows),
+                        .number = version_after_order(request.file.follows()),
                         .file = listing,
                         .applied_at = request.time});
     fetch_.reset();

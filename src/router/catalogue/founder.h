@@ -22,7 +22,6 @@ class CatalogueFounder {
   Node& node_;
   FileKey fetching_{};
   std::shared_ptr<const PartFetch> fetch_;
-  bool is_approved_ = false;
 };
 
 }  // namespace framelock

@@ -15,24 +15,24 @@ bool CatalogueKeeper::is_current(MonoTime now) const {
 
 void CatalogueKeeper::on_request(MonoTime now, Id from, const ApplyRequest& request) {
   const catalogue::State& state = member_.state();
-  if (!is_current(now) || state.proposal || request.follows > state.version) return;
+  if (!is_current(now) || state.proposal || request.follows() > state.version) return;
   std::optional<ApplyAnswer> answer = answer_to(request);
   if (!answer && !candidates_.take(now, from, request))
     answer = {ApplyResult::kRefused, state.version, {std::string(kNotSigned)}};
-  if (answer) node_.call(now, from, Topic::kApplyAnswer, ApplyReply{request.file.key(), *answer});
+  if (answer) node_.call(now, from, Topic::kApplyAnswer, ApplyReply{key_of(request.file), *answer});
 }
 
 std::optional<ApplyAnswer> CatalogueKeeper::answer_to(const ApplyRequest& request) const {
   const catalogue::State& state = member_.state();
-  const auto outcome = std::ranges::find(state.outcomes, request.file.key(), &catalogue::Outcome::file);
+  const auto outcome = std::ranges::find(state.outcomes, key_of(request.file), &catalogue::Outcome::file);
   if (outcome != state.outcomes.end()) {
     return ApplyAnswer{outcome->objections.empty() ? ApplyResult::kApplied : ApplyResult::kRefused,
                        outcome->version, outcome->objections};
   }
-  if (request.digest == node_.versions().published_digest())
+  if (request.file.digest() == node_.versions().published_digest())
     return ApplyAnswer{ApplyResult::kApplied, state.version};
-  if (request.follows == state.version) return std::nullopt;
-  const bool is_remembered = !state.outcomes.empty() && state.outcomes.front().follows <= request.follows;
+  if (request.follows() == state.version) return std::nullopt;
+  const bool is_remembered = !state.outcomes.empty() && state.outcomes.front().follows <= request.follows();
   return ApplyAnswer{is_remembered ? ApplyResult::kOvertaken : ApplyResult::kUnknown, state.version};
 }
 
@@ -60,8 +60,8 @@ MonoTime CatalogueKeeper::poll(MonoTime now) {
 
 const FileListing* CatalogueKeeper::find_file(FileKey key) const {
   const VersionListing& newest = node_.versions().newest();
-  if (newest.file.key() == key) return &newest.file;
-  if (newest.proposed && newest.proposed->key() == key) return &*newest.proposed;
+  if (key_of(newest.file) == key) return &newest.file;
+  if (newest.proposed && key_of(*newest.proposed) == key) return &*newest.proposed;
   return candidates_.find(key);
 }
 
@@ -104,8 +104,8 @@ std::vector<catalogue::Entry> CatalogueKeeper::entries() {
     const VersionPtr version = node_.versions().published();
     if (version->number != newest.number) return {};
     catalogue::Resume resume{
-        .version = newest.number, .file = newest.file.key(), .additions = version->file.pins.additions};
-    if (newest.proposed) resume.proposal = {newest.proposed->key(), version->proposed->approval.asked};
+        .version = newest.number, .file = key_of(newest.file), .additions = version->file.pins.additions};
+    if (newest.proposed) resume.proposal = {key_of(*newest.proposed), version->proposed->approval.asked};
     return {resume};
   }
   std::vector<catalogue::Entry> entries;

@@ -5,12 +5,31 @@
 #include "router/needs.h"
 #include "router/production/cold_frames.h"
 #include "router/production/uses.h"
+#include "show/packet_settings.h"
 
 namespace framelock {
 namespace {
 
 /// A router that is out of the schedule for long must not keep every version meanwhile.
-constexpr std::size_t kMostShows = 6;
+constexpr std::size_t kMostShows = 16;
+/// A slot that is slow to reach a peer is given up, so no entry is much longer than a tick's commands.
+constexpr std::size_t kMostShapeBytes = 8 << 10;
+constexpr std::size_t kMostMisfits = 512;
+
+/// Lists as many as fit of the outputs that the state has yet to be told of. Returns whether that was all.
+bool list_outputs(const Show& show, const Production& production, const ScheduleState& state, Adopt& adopt) {
+  const std::optional<Adopt>& coming = state.adoption.coming;
+  adopt.instalment = {state.adoption.version, static_cast<std::uint32_t>(production.outputs.size())};
+  std::size_t bytes = 0;
+  for (const Id output : production.outputs) {
+    if (coming && coming->version == adopt.version && coming->outputs.contains(output)) continue;
+    if (bytes >= kMostShapeBytes) return false;
+    OutputShape& shape = adopt.outputs[output] = shape_of(show.outputs.at(output));
+    if (has_shape(state, output, shape)) shape = {};
+    bytes += encode(shape).size() + sizeof(Id) + sizeof(SoundRules);
+  }
+  return true;
+}
 
 bool knows(const Show& show, Id output, const Sources& sources) {
   return show.outputs.contains(output) && std::ranges::all_of(named_sources(sources), [&](Id source) {
@@ -39,27 +58,25 @@ void Adopter::on_show(MonoTime now) {
       spdlog::warn("version {} of the show was forced, though {}", show->version, loss);
   }
   if (shows_.size() >= kMostShows) {
-    const auto& files = adoption().files;
-    const auto is_needed = [&](const ShowPtr& each) {
-      return each->version == adoption().version ||
-             (!files.empty() && each->digest == files.rbegin()->second);
-    };
-    const auto unneeded = std::ranges::find_if_not(shows_, is_needed);
-    shows_.erase(unneeded != shows_.end() ? unneeded : shows_.begin());
+    const auto is_unadopted = [&](const ShowPtr& each) { return each->version > adoption().version; };
+    const auto skipped = std::ranges::find_if(shows_, is_unadopted);
+    shows_.erase(skipped != shows_.end() ? skipped : shows_.begin());
   }
   shows_.push_back(show);
 }
 
 void Adopter::follow() {
-  if (shows_.size() == 1 || !member_.joined()) return;
+  if (shows_.size() == 1 || !member_.joined() || shows_[1]->version > adoption().version) return;
   const FrameNumber oldest = member_.committed() - member_.state().rate.frames_in(kHistory);
-  const auto& files = adoption().files;
-  if (shows_[1]->version <= adoption().version && !files.empty() && files.rbegin()->first < oldest)
-    shows_.erase(shows_.begin());
+  const std::uint64_t file = shows_[0]->digest;
+  const auto names_it = [&](const auto& entry) { return entry.first > oldest && entry.second == file; };
+  const bool is_on_air =
+      adoption().file_at(oldest) == file || std::ranges::any_of(adoption().files, names_it);
+  if (!is_on_air || std::ranges::count(shows_, file, &Show::digest) > 1) shows_.erase(shows_.begin());
 }
 
 /// With one router alone on a version, its death would leave the other two unable to take commands. From the
-/// version's frame on, a replica that lacks it sends nothing, and nor does a gateway send a new camera.
+/// version's frame on, replicas need it, and so do the gateways and receivers whose work it changes.
 bool Adopter::are_peers_ready(MonoTime now) const {
   const Show& show = node_.show();
   const Production& production = show.productions.at(id_);
@@ -75,8 +92,18 @@ bool Adopter::are_peers_ready(MonoTime now) const {
     return std::ranges::any_of(venue.gateways, is_awaited) &&
            (std::ranges::any_of(venue.cameras, is_new) || std::ranges::any_of(venue.sounds, is_new));
   };
+  const auto has_new_settings = [&](Id flow) {
+    return before == nullptr || (before->output_flows.contains(flow) &&
+                                 packet_settings_of(*before, flow) != packet_settings_of(show, flow));
+  };
+  const auto has_awaited_receiver = [&](Id id) {
+    const Output& output = show.outputs.at(id);
+    return std::ranges::any_of(output.deliveries, is_awaited, &Delivery::receiver) &&
+           std::ranges::any_of(output.flows(), has_new_settings);
+  };
   const bool awaits_any = std::ranges::any_of(production.routers, is_awaited_replica) ||
-                          std::ranges::any_of(production.venues, has_awaited_gateway);
+                          std::ranges::any_of(production.venues, has_awaited_gateway) ||
+                          std::ranges::any_of(production.outputs, has_awaited_receiver);
   return std::ranges::any_of(production.routers, is_ready) &&
          (!awaits_any || now >= behind_since_ + kWaitForThird);
 }
@@ -94,13 +121,10 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
   if (adoption().is_before(show.version) && are_peers_ready(now)) {
     Adopt& adopt = batch.adopt.emplace(Adopt{show.version, show.digest, show.rate});
     Changes initial;
-    for (const Id output : production.outputs) {
-      adopt.outputs[output] = shape_of(show.outputs.at(output));
-      initial[output] = show.outputs.at(output).initial;
-    }
+    for (const Id output : production.outputs) initial[output] = show.outputs.at(output).initial;
     adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
     adopt.objections = objections(show);
-    offered_version_ = show.version;
+    offered_version_ = list_outputs(show, production, member_.state(), adopt) ? show.version : 0;
     offered_frame_ = adopt.cold;
     has_objected_ = !adopt.objections.empty();
     offered_ = tick;
@@ -108,6 +132,9 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
              adopted != nullptr && !adoption().files.empty() && !adoption().reviewed) {
     batch.review = {adopted->version, cold_frame(any_cameras(show, production)),
                     find_misfits(*adopted, member_.state(), member_.committed()), objections(*adopted)};
+    std::set<Misfit>& misfits = batch.review->misfits;
+    batch.review->has_more = misfits.size() > kMostMisfits;
+    if (batch.review->has_more) misfits.erase(std::next(misfits.begin(), kMostMisfits), misfits.end());
     offered_ = tick;
   }
 }

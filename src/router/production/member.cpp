@@ -175,7 +175,10 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
     if (!batch.empty()) settings_offered_ = tick;
   }
   adopter_.offer(now_, lead(), leaving(now_), tick, batch);
-  if (batch.adopt) batch.adopt->sounds = log_.sounds_of(*production_, member_.state());
+  if (batch.adopt) {
+    const auto sounds = log_.sounds_of(*production_, member_.state());
+    for (const auto& [id, shape] : batch.adopt->outputs) batch.adopt->sounds[id] = sounds.at(id);
+  }
   commands_.offer(now_, *production_, tick, slot_bytes_, batch);
   adopter_.judge(batch);
   return batch;
