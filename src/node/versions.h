@@ -19,6 +19,11 @@ class Versions {
 
   /// Is given each newer version, in order, though some may be skipped.
   std::function<void(VersionPtr)> on_version = [](const VersionPtr& /*version*/) {};
+  /// Why a router will not have the show founded on that file, if it will not.
+  std::function<std::optional<std::string>(const ShowFile&)> object_to_founding =
+      [](const ShowFile& /*first*/) { return std::nullopt; };
+  /// It must have signed a file. It is the bundle's, so whoever hands those out can replace a lost one.
+  PublicKey show_key{};
   /// For copying whole files. Set it before the node's threads start.
   RunAside run_aside = [](const std::function<void()>& job) { job(); };
   /// The last that `on_version` was given, or else the one on disk at the start. Null if there is none.

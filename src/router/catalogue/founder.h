@@ -21,6 +21,7 @@ class CatalogueFounder {
 
   Node& node_;
   FileKey fetching_{};
+  FileKey unopposed_{};
   std::shared_ptr<const PartFetch> fetch_;
 };
 
