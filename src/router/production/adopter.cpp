@@ -179,10 +179,17 @@ FrameNumber Adopter::frame_of_version() const {
 /// However long ago it was asked for, a source that a version adds is sure only from that version's frame.
 void Adopter::chill_new_sources(FrameNumber frame, JudgedCommand& judged) const {
   if (frame <= member_.committed()) return;
-  const Show* before = show_with(adoption().file_at(member_.committed()));
+  const auto& files = adoption().files;
+  std::vector shows{show_with(adoption().file_at(member_.committed()))};
+  for (auto file = files.upper_bound(member_.committed()); file != files.end(); ++file)
+    shows.push_back(show_with(file->second));
+  const auto is_in_all = [&](Id output, Id source) {
+    return std::ranges::all_of(
+        shows, [&](const Show* show) { return show != nullptr && knows(*show, output, {source}); });
+  };
   for (const auto& [output, sources] : changes_of(judged.command)) {
     for (const Id source : named_sources(sources)) {
-      if (before != nullptr && knows(*before, output, {source})) continue;
+      if (is_in_all(output, source)) continue;
       judged.cold = std::max(judged.cold, frame);
       std::erase(judged.carried, source);
     }
