@@ -24,6 +24,8 @@ The last column names what a later entry has replaced.
 | [congestion-machine](congestion-machine.md) | Rare seeds whose causes lay outside congestion control, and a twin that was kept out. | |
 | [start-of-a-squeeze](start-of-a-squeeze.md) | Why cuts cost frames when a venue's paths filled: four causes, of which late news was the least. | |
 | [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
+| [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
+| [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
@@ -110,6 +112,7 @@ The last column names what a later entry has replaced.
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
 | [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
 | [nmos-one-owner](nmos-one-owner.md) | Why the later request owns an address, and what receivers that cannot hear each other cannot know. | |
+| [hand-off-as-a-sidecar](hand-off-as-a-sidecar.md) | Why the hand-off has its own RTP and SRT, and ffmpeg only encodes. TR-07, and how a node keeps a process running. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |
@@ -390,6 +393,7 @@ The last column names what a later entry has replaced.
 | [up-hangs-on-a-refusal](bug-up-hangs-on-a-refusal.md) | A refused reload hung `up` on a hung disk. |
 | [up-starts-a-refused-files-nodes](bug-up-starts-a-refused-files-nodes.md) | After a power cut, `up` started the nodes of a refused file. |
 | [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
+| [slow-router-three-causes](bug-slow-router-three-causes.md) | A slow router cost a frame or two, in three ways. |
 | [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
 | [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |

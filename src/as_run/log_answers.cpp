@@ -4,11 +4,8 @@
 namespace framelock {
 
 void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQuestion& question) {
-  if (const auto& strange = strange_disk_.strange_volumes(); !strange.empty())
-    return node_.send(now, asker, Topic::kAsRun, AsRunMessage{number, StrangeVolumes{strange}},
-                      Haste::kRoutine);
   look_at_disk();
-  if (!on_disk_ || strange_disk_.must_wait(show_->nodes.at(asker))) return;
+  if (!on_disk_) return;
 
   AsRunAnswer begun{.edition = edition(), .time = time_};
   const auto* query = std::get_if<AsRunQuery>(&question.what);
@@ -23,7 +20,7 @@ void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQ
   const auto reply = [this, asker, number, begun = std::move(begun)](AsRunPage page) {
     AsRunAnswer whole = begun;
     whole.page = std::move(page);
-    node_.post([this, asker, made_in = whole.edition,
+    node_.post([this, asker, made_in = begun.edition,
                 body = encode(AsRunMessage{number, std::move(whole)})](MonoTime later) {
       // The index was made before the disk was read. Whoever asked asks again.
       if (made_in == edition()) node_.send_bytes(later, asker, Topic::kAsRun, body);
