@@ -5,6 +5,7 @@
 #include <CLI/Error.hpp>
 
 #include "io/metrics_server.h"
+#include "io/side_thread.h"
 #include "node/versions.h"
 #include "router/router.h"
 #include "show/input_error.h"
@@ -73,6 +74,8 @@ NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rt
     orders_.post(node.show().version);
     wake_main_thread();
   };
+  SideThread copier;
+  node.versions().run_aside = std::bind_front(&SideThread::post, &copier);
   host_.start(node, [this](std::exception_ptr failure) {
     failures_.post(std::move(failure));
     kill(getpid(), SIGTERM);

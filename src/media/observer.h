@@ -26,6 +26,8 @@ struct Playout {
   std::optional<PerLayer> sequences;
   /// The receiver's window at this frame and the next, which may still be gliding to the show's.
   std::optional<std::array<Duration, 2>> windows;
+  /// By which it is to be sent (show/packet_settings.h). With 0, by the newest.
+  std::uint32_t settings = 0;
 };
 
 class Observer {

@@ -214,12 +214,17 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
 }
 
 void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
-  const Digest digest = digest_of(file);
-  post([this, digest, file = std::move(file), done = std::move(done)](MonoTime now) mutable {
-    if (begins_catalogue(file)) {
-      parts_->founding_calls.emplace_back(*this, now, digest, std::move(file), std::move(done));
+  Pins pins = file.pins;
+  framelock::Parts held;
+  FileListing listing = take_apart(std::move(file), held);
+  post([this, pins = std::move(pins), listing = std::move(listing), held = std::move(held),
+        done = std::move(done)](MonoTime now) {
+    if (begins_catalogue(listing.approval)) {
+      parts_->founding_calls.emplace_back(*this, now, pins.catalogue, listing, held, done);
+    } else if (auto losses = seats_lost_by(pins, listing.approval, show()); !losses.empty()) {
+      done({ApplyResult::kRefused, show().version, std::move(losses)});
     } else {
-      parts_->appliers.emplace_back(*this, now, digest, file, std::move(done));
+      parts_->appliers.emplace_back(*this, now, listing, held, done);
     }
   });
 }

@@ -107,20 +107,20 @@ void Seatings::poll(MonoTime now) {
     node_.send(now, peer, Topic::kSeatingsRequest, SeatingsRequest{}, Haste::kPrompt);
 }
 
-std::vector<std::string> seats_lost_by(const ShowFile& file, const Show& running) {
+std::vector<std::string> seats_lost_by(const Pins& pins, const Approval& approval, const Show& running) {
   std::vector<std::string> losses;
   const auto check = [&](const Production& schedule) {
     std::vector<Id> removed;
     // The pins name every node.
     std::ranges::copy_if(schedule.routers, std::back_inserter(removed),
-                         [&](Id router) { return !file.pins.workers.contains(router); });
+                         [&](Id router) { return !pins.workers.contains(router); });
     if (removed.size() < 2) return;
     losses.push_back(
         fmt::format("{} is held by {}; give it other routers, and remove these once it has moved",
                     schedule.name, list_names(running, removed)));
   };
   for (const auto& [id, production] : running.productions) {
-    if (file.pins.routers.contains(id) && !file.approval.is_forced) check(production);
+    if (pins.routers.contains(id) && !approval.is_forced) check(production);
   }
   check(catalogue_of(running));
   return losses;

@@ -61,8 +61,8 @@ class Seatings {
   std::set<Id> to_ask_;
 };
 
-/// A sentence for each schedule that `file` would leave with fewer than two of its seats' routers. `running`
+/// A sentence for each schedule that a file would leave with fewer than two of its seats' routers. `running`
 /// has the seats.
-std::vector<std::string> seats_lost_by(const ShowFile& file, const Show& running);
+std::vector<std::string> seats_lost_by(const Pins& pins, const Approval& approval, const Show& running);
 
 }  // namespace framelock

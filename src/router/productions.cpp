@@ -121,11 +121,11 @@ std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Messag
   switch (message.topic) {
     case Topic::kApply:
       return take<ApplyRequest>(message, [&](const ApplyRequest& request) {
-        if (keeper_ && request.file.is_within_limits()) keeper_->on_request(now, from, request);
+        if (keeper_ && is_within_limits(request.file)) keeper_->on_request(now, from, request);
       });
     case Topic::kFounding:
       return take<FoundingRequest>(message, [&](const FoundingRequest& request) {
-        if (request.file.file.is_within_limits()) founder_->on_request(now, from, request, keeper_.get());
+        if (is_within_limits(request.file.file)) founder_->on_request(now, from, request, keeper_.get());
       });
     case Topic::kWatch:  // Nobody views the catalogue, so this is an order.
       if (decode<ViewRequest>(message.body).value_or(ViewRequest{}).production != catalogue::kId)
