@@ -53,6 +53,13 @@ class GatewayTables {
   void add_to(std::map<Id, TwinReport>& reports) const;
 
  private:
+  /// Data that is timed this near to its camera's pictures is on their clock. Lateness of up to this much may
+  /// be a delay that will pass.
+  static constexpr Duration kNear = 200ms;
+  /// A follower that comes this many periods before its frame needs its picture's word, in case both have
+  /// jumped.
+  static constexpr double kEarlyPeriods = 1.5;
+
   struct Stream {
     Stream(Id stream_flow, TickScale scale, Essence stream_essence)
         : flow(stream_flow), essence(stream_essence), agreed(scale), fit(scale, stream_essence) {}
