@@ -18,6 +18,9 @@ constexpr Duration kLook = 1s;
 /// Two shorter stalls between two looks may not have met.
 constexpr Duration kLeastSharedStall = kLook / 2;
 
+/// Of one node's process.
+using Run = std::pair<Id, std::uint64_t>;
+
 /// How many nodes say that one does not answer.
 class Accusers {
  public:
@@ -230,6 +233,17 @@ void trim_to_pauses(Facts& of_one_path) {
   }
 }
 
+/// Each witness dates an outage from when it last heard the node, which on an idle link may be long before. The
+/// node ran until the last of them heard it. A witness that has started since never heard it at all.
+void trim_to_last_heard(Episode& outage, const std::map<Run, ShowTime>& run_starts) {
+  const ShowTime first = outage.start;
+  for (const FactPtr& fact : outage.facts) {
+    if (fact->kind != "peer_down" || fact->start > first + kSlowestPace) continue;
+    const ShowTime* started = lookup(run_starts, Run(fact->id.node, fact->id.run));
+    if (started == nullptr || *started < first - kSlowestPace) outage.start = std::max(outage.start, fact->start);
+  }
+}
+
 /// A stall is dated as if it had ended at the look that found it, but may have begun just after the one
 /// before.
 ShowTime earliest_start(const Fact& stall) {
@@ -301,6 +315,14 @@ Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
       episode.stands = episode.stands || stands_at(*fact, now);
       episode.facts.push_back(fact);
     }
+  }
+  std::map<Run, ShowTime> run_starts;
+  for (const FactPtr& fact : reported) {
+    if (fact->kind == kNodeStarted || fact->kind == kNodeCrashed) run_starts[{fact->id.node, fact->id.run}] = fact->start;
+  }
+  for (Episode& episode : all_) {
+    if (episode.trouble == Trouble::kNode && episode.facts.front()->kind == "peer_down")
+      trim_to_last_heard(episode, run_starts);
   }
 }
 

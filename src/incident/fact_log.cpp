@@ -42,6 +42,18 @@ void FactLog::expire(ShowTime now) {
   for (const auto& [node, share] : shares_) {
     while (!share.by_end.empty() && share.by_end.begin()->first < now - kFactLife) forget_oldest(share);
   }
+  // Left standing, such a fact would pass for a fresh one when the time came round to it again.
+  std::vector<Fact> ended;
+  for (const auto& [node, share] : shares_) {
+    for (auto ahead = share.by_end.upper_bound({now, {}}); ahead != share.by_end.end(); ++ahead) {
+      const Fact& fact = *entries_.at(revisions_.at(ahead->second)).fact;
+      if (fact.stands && !stands_at(fact, now)) ended.emplace_back(fact).stands = false;
+    }
+  }
+  for (Fact& fact : ended) {
+    erase(fact.id);
+    add(std::move(fact));
+  }
 }
 
 Facts FactLog::all() const {

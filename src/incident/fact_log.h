@@ -25,7 +25,7 @@ class FactLog {
 
   /// An old version is passed over. False if the fact makes no sense.
   bool add(Fact fact);
-  /// Forgets what ended over kFactLife ago.
+  /// Forgets what ended over kFactLife ago, and ends what stood on a time that has since been put back.
   void expire(ShowTime now);
 
   Revision revision() const { return revision_; }

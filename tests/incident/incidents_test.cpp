@@ -676,13 +676,19 @@ TEST_F(OneFault, APowerCutIsNamedThoughItsReceiverIsMissedAfterwards) {
   EXPECT_THAT(only(100).cause, HasSubstr("london/r3 ended with no orderly stop, as in a power cut"));
 }
 
-TEST_F(OneFault, KnownBugAnOutageBeginsNoSoonerThanItsNodeWasLastHeard) {
+TEST_F(OneFault, AnOutageBeginsNoSoonerThanItsNodeWasLastHeard) {
   miss(all_but({"london/r3", "v1"}), {"london/r3"}, 20, 40);
   ASSERT_EQ(only(100).start, kDawn + 20s);
   // An idle link last heard it 2 s before the others did.
   raise("v1", 22, 40, {"peer_down", "london/r3", "It is down.", "", 4s});
-  const ShowTime start = only(100).start;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(start, kDawn + 20s), "start");
+  EXPECT_EQ(only(100).start, kDawn + 20s);
+}
+
+TEST_F(OneFault, AnOutageIsNotDatedByAWitnessThatStartedAfterIt) {
+  miss(all_but({"london/r3", "london/desk"}), {"london/r3"}, 20, 40);
+  crash({"london/desk"}, 10, 23);
+  miss({"london/desk"}, {"london/r3"}, 23, 40);
+  EXPECT_THAT(at(100), testing::Contains(testing::Field(&Incident::start, kDawn + 20s)));
 }
 
 TEST_F(TwoFaults, KnownBugASecondFaultThatComesSoonAfterIsAnIncidentOfItsOwn) {
@@ -839,15 +845,24 @@ TEST_F(OneFault, ThatStoodOnATimeThatWasPutBackStandsNoLonger) {
   EXPECT_TRUE(found[0].end);
 }
 
-TEST_F(OneFault, KnownBugThatStoodOnATimeThatWasPutBackStaysOverAsTimePassesIt) {
+TEST_F(OneFault, ThatStoodOnATimeThatWasPutBackStaysOverAsTimePassesIt) {
   kill({"v1"}, 12, 100);
-  const auto is_over = [&](ShowTime now) {
-    return Incidents(facts_at(50), now).find({}).incidents.at(0).end.has_value();
+  FactLog log(1 << 30);
+  const auto learn = [&](int second) {
+    for (const FactPtr& fact : facts_at(second)) log.add(*fact);
   };
+  const auto is_over = [&](ShowTime now) {
+    log.expire(now);
+    return Incidents(log.all(), now).find({}).incidents.at(0).end.has_value();
+  };
+  learn(50);
+  ASSERT_FALSE(is_over(kDawn + 50s));
   ASSERT_TRUE(is_over(kDawn - 1h));
-  ASSERT_TRUE(is_over(kDawn + 70s));
-  // Nobody has repeated the fact since the time was put back.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_over(kDawn + 40s)), "is_over");
+  learn(50);  // From a keeper that has yet to lock.
+  EXPECT_TRUE(is_over(kDawn + 40s));
+  // If only this node's time was wrong, the witnesses' next word brings it back.
+  learn(60);
+  EXPECT_FALSE(is_over(kDawn + 60s));
 }
 
 TEST_F(OneFault, IsLoggedByAKeeperWhoseFirstTimeWasAhead) {
