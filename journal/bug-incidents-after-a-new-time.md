@@ -8,4 +8,4 @@
 | From an hour ahead, an incident stayed open with no alarm. | A fact stood unless its last word was 15 s old, and this one's lay ahead. | Nor does it stand if that is 15 s ahead. | `OneFault.ThatStoodOnATime*` |
 | By reading: a keeper whose first time was ahead logged no incident until that time came. | What it had logged up to never went back. | It does. | `OneFault.IsLoggedByAKeeper*` |
 
-**Cost.** None. **Left.** Facts keep the dates of the wrong time, as rows of the as-run log do. One that stood at the stop is shown as standing again for the 30 s in which time passes it: `OneFault.KnownBugThatStood*`.
+**Cost.** None. **Left.** Facts keep the dates of the wrong time, as rows of the as-run log do.

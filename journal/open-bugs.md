@@ -75,8 +75,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | status and security | test |
 | --- | --- |
 | One silent level | `AirOfSound.KnownBug*` |
-| An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
-| An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
+| A second fault is put to the first | `TwoFaults.KnownBug*` |
+| An incident that is dated ahead | None. `OneFault.ThatStoodOnATime*` shows that it stays over |
 | A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |

@@ -138,8 +138,24 @@ double Clock::offset_of(MonoTime now, const Source& source, ShowTime said, doubl
   return to_seconds(said - timebase_.show(now)) + elapsed * (1 + skew);
 }
 
+/// Until a node locks, it judges slow paths against a presumed time. That is its last run's, if that is still
+/// good enough to lock on and the probes allow it, and otherwise its host's. After a boot they never allow it, since the monotonic clock has begun again.
+bool Clock::presume_recalled_time(MonoTime now) {
+  if (!recalled_ || now < recalled_->mono_origin || self().clock == ClockSource::kHost) return false;
+  if (to_seconds(recalled_->error) + to_seconds(now - recalled_->mono_origin) * kCoastingDrift > kFitToLock) return false;
+  const ShowTime host = std::exchange(timebase_.show_origin, recalled_->show(now));
+  const bool is_allowed = std::ranges::any_of(sources_, [&](const auto& entry) {
+    const Source& source = entry.second;
+    const std::optional<OnAir>& said = source.report.on_air;
+    return said && source.clock.ready() &&
+           std::abs(offset_of(now, source, said->time, said->skew)) <= source.clock.leeway() + kFitToLock;
+  });
+  if (!is_allowed) timebase_.show_origin = host;
+  return is_allowed;
+}
+
 /// A node that has waited out its patience is about to take slow paths for symmetric. But if a queue on one
-/// way would explain its host clock exactly, that is no accident.
+/// way would explain its presumed time exactly, that is no accident.
 void Clock::blame_queues(MonoTime now) {
   const auto is_heeded = [&](const auto& source) {
     return source.second.report.on_air && opinion(now, source.first, *source.second.report.on_air);
@@ -166,7 +182,7 @@ std::optional<Opinion> Clock::opinion(MonoTime now, Id peer, const OnAir& said) 
   const double offset = offset_of(now, source, said.time, said.skew);
   // A queue on one way looks like an offset. So while the paths are slower than usual, an offset counts only
   // if the node's own time bears it out, or on air if it is too large for a queue to explain. Off the air,
-  // its own time is the host's.
+  // its own time is the presumed one.
   const bool in_doubt = std::min(clock.leeway(), std::abs(offset)) > most_error;
   const bool proven = timebase_.locked && std::abs(offset) > clock.leeway() + most_error;
   if (in_doubt && !proven) return std::nullopt;
@@ -302,8 +318,10 @@ std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& su
 
 void Clock::update(MonoTime now, ShowTime host) {
   if (!changed_at_) changed_at_ = now;
+  bool is_recalled = false;
   if (!timebase_.locked) {
     timebase_ = {.lock = timebase_.lock, .mono_origin = now, .show_origin = host};
+    is_recalled = presume_recalled_time(now);
     blame_queues(now);
   }
 
@@ -326,6 +344,7 @@ void Clock::update(MonoTime now, ShowTime host) {
     if (!timebase_.locked)
       confirmed_ = target->time.confirmed || do_most_hosts_agree(found, target->time) == true;
     timebase_.locked ? steer(now, *target) : lock(now, *target);
+    is_proven_ |= timebase_.locked && std::abs(target->time.offset) <= kFitToLock && (is_recalled || !found.slow_paths);
   } else if (timebase_.locked) {
     timebase_.error += from_seconds(to_seconds(now - timebase_.mono_origin) * kCoastingDrift);
     bend(now, steady_skew_);
@@ -345,7 +364,8 @@ void Clock::lock(MonoTime now, const Target& target) {
 }
 
 void Clock::let_go(MonoTime now) {
-  timebase_.locked = false;
+  timebase_.locked = is_proven_ = false;
+  recalled_.reset();
   changed_at_ = now;
 }
 

@@ -35,6 +35,11 @@ class Clock {
 
   void set_show(ShowPtr show);
 
+  /// The proven time of an earlier run. While it is fresh it tells a queue from a longer route, as a true host clock would. It is never a source of time.
+  void recall(const Timebase& earlier) { recalled_ = earlier; }
+  /// Whether no queue can have misled it: its time has been borne out over paths of their usual speed, or by a recalled time.
+  bool is_proven() const { return is_proven_; }
+
   /// The peers to probe, and how often.
   std::map<Id, Duration> probing(MonoTime now) const;
 
@@ -83,6 +88,7 @@ class Clock {
   const NodeConfig& self() const { return show_->nodes.at(self_); }
   bool is_settled() const { return timebase_.locked && confirmed_; }
   double offset_of(MonoTime now, const Source& source, ShowTime said, double skew) const;
+  bool presume_recalled_time(MonoTime now);
   void blame_queues(MonoTime now);
   std::optional<Opinion> opinion(MonoTime now, Id peer, const OnAir& said) const;
   Survey survey(MonoTime now, ShowTime host) const;
@@ -104,6 +110,8 @@ class Clock {
   std::map<Id, Source> sources_;
 
   Timebase timebase_;
+  std::optional<Timebase> recalled_;
+  bool is_proven_ = false;
   ClockState state_;
   double steady_skew_ = 0;
   ShowTime locked_since_;

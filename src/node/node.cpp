@@ -6,6 +6,7 @@
 #include "node/join.h"
 #include "node/own_status.h"
 #include "node/reach.h"
+#include "node/time_note.h"
 #include "node/versions.h"
 
 namespace framelock {
@@ -16,7 +17,9 @@ struct Node::Parts final : Mesh::Owner {
         setup(std::move(made_with)),
         mesh(setup.self, setup.host.random(), setup.keyring, setup.host.port(kControlThread), *this),
         clock(setup.self),
+        time_note(setup.records),
         versions(whole, setup.records) {
+    if (const auto earlier = time_note.read()) clock.recall(*earlier);
     use(setup.show);
   }
 
@@ -127,6 +130,7 @@ struct Node::Parts final : Mesh::Owner {
     clock.update(now, setup.host.wall(now));
     clock_at = clock.timebase().locked ? mesh.slow_beat_after(now) : beat_after(now);
     timebase.publish(clock.timebase());
+    if (clock.is_proven()) time_note.follow(clock.timebase());
     mesh.keep_for_clock(now, clock.probing(now));
   }
 
@@ -134,6 +138,7 @@ struct Node::Parts final : Mesh::Owner {
   NodeSetup setup;
   Mesh mesh;
   Clock clock;
+  TimeNote time_note;
   MonoTime clock_at = MonoTime::min();
   std::optional<MonoTime> latest;
   Versions versions;

@@ -2,6 +2,7 @@
 
 #include "drill/record/recorder.h"
 #include "io/socket_port.h"
+#include "node/time_note.h"
 #include "sim/world.h"
 
 namespace framelock::sim {
@@ -54,6 +55,7 @@ void Machine::run(std::unique_ptr<Node> node) {
 
 void Machine::kill() {
   node_.reset();
+  no_disk_.put(TimeNote::kRecord, std::nullopt, {});
   for (Thread& thread : threads_) {
     thread.waiting.clear();
     thread.waiting_bytes = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "clock/clock_rig.h"
+#include "node/time_note.h"
 
 namespace framelock {
 namespace {
@@ -442,6 +443,83 @@ TEST(Clock, TwoHubsThatStartedApartAtOneMomentAgreeOnOneTime) {
   rig.start_site("madrid");
   rig.world.run_for(12s);
   EXPECT_THAT(rig.watch(5s, "", "madrid/r1"), StaysWithin(2ms));
+}
+
+/// v1 keeps its records from run to run.
+struct RigWithADisk : ClockRig {
+  explicit RigWithADisk(auto&&... show) : ClockRig(show...) { machine("v1").records = &disk; }
+
+  VolatileRecords disk;
+};
+
+/// v1's host is out by that much, and its process starts again when its paths have become slower.
+struct Restart : RigWithADisk {
+  Restart(Duration host_error, Duration extra, bool is_one_way) {
+    set_clocks("v1", host_error);
+    settle(3s);
+    world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = is_one_way, .extra = extra});
+    start("v1");
+  }
+};
+
+TEST(Clock, AProcessWithAWrongHostRestartsTrueBehindAQueueThatStays) {
+  Restart rig(60s, 100ms, true);
+  for (int run = 0; run < 2; ++run) {
+    rig.lock();
+    EXPECT_THAT(rig.watch(5s, "v1"), StaysWithin(2ms)) << run;
+    rig.start("v1");
+  }
+}
+
+TEST(Clock, AProcessWhoseHostIsOutByJustWhatItsRouteHasGrownRestartsTrue) {
+  Restart rig(20ms, 20ms, false);
+  rig.lock();
+  EXPECT_THAT(rig.watch(5s, "v1"), StaysWithin(2ms));
+}
+
+TEST(Clock, AProcessWithAWrongHostOnAMuchLongerRouteRestartsWithinThreeSeconds) {
+  Restart rig(60s, 100ms, false);
+  EXPECT_LT(rig.lock(), 3s);
+  EXPECT_THAT(rig.watch(5s, "v1"), StaysWithin(2ms));
+}
+
+TEST(Clock, AProcessRecallsNoTimeThatAQueueMayHaveGivenIt) {
+  RigWithADisk rig;
+  rig.set_clocks("v1", 60s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+  rig.settle(15s);
+  ASSERT_GT(rig.watch(1s, "v1").worst(), 40);
+  rig.set_clocks("v1", -60s);
+  rig.start("v1");
+  rig.lock();
+  EXPECT_THAT(rig.watch(1s, "v1"), StaysWithin(2ms));
+}
+
+TEST(Clock, AProcessRecallsNoTimeThatTheShowHasLeft) {
+  RigWithADisk rig(small_show());
+  rig.set_clocks("london", 60s);
+  rig.settle(5s);
+  for (sim::Machine* each : rig.machines()) each->kill();
+  rig.set_clocks("london", -60s);
+  rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+  rig.settle(15s);
+  EXPECT_THAT(rig.watch(1s), StaysWithin(2ms));
+}
+
+/// The monotonic clock begins again at a boot, so the saved time is out by as long as that last boot lasted.
+TEST(Clock, AProcessRecallsNoTimeFromBeforeABootOrThatIsDamaged) {
+  for (const bool is_damaged : {false, true}) {
+    RigWithADisk rig;
+    rig.settle(3s);
+    rig.machine("v1").kill();
+    Timebase saved = TimeNote(rig.disk).read().value();
+    saved.show_origin -= 5s;
+    rig.disk.put(TimeNote::kRecord, is_damaged ? Buffer(9, 0xff) : encode(saved), {});
+    rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
+    rig.start("v1");
+    rig.lock();
+    EXPECT_THAT(rig.watch(1s, "v1"), StaysWithin(2ms)) << is_damaged;
+  }
 }
 
 // These two are expected to fail. See journal/bug-first-clock-to-boot-sets-the-time.md and
