@@ -53,7 +53,7 @@ export class Desk {
         JSON.stringify([...this.#formerSenders, this.sender].slice(-SENDERS_KEPT)),
       );
     });
-    this.#socket = new Socket("/v1/events", token, {
+    this.#socket = new Socket("/v1/events?brief=1", token, {
       open: () => (this.#isNewSocket = true),
       message: (data) => this.#receive(JSON.parse(String(data))),
       lost: () => this.#lose(),
@@ -265,9 +265,15 @@ export class Desk {
     this.#heardAt = showMs - this.#offsetMs;
   }
 
-  /** Pictures may be older than what is on air, so the last few cuts are kept. @param {Output} output */
-  #update(output) {
-    const before = this.outputs.get(output.name);
+  /**
+   * Pictures may be older than what is on air, so the last few cuts are kept.
+   * @param {Omit<Output, "bookings"> & {bookings: Output["bookings"] | null}} brief
+   */
+  #update(brief) {
+    const before = this.outputs.get(brief.name);
+    const bookings = brief.bookings ?? before?.bookings ?? [];
+    const cuts = [...brief.cuts, ...bookings].sort((one, other) => one.frame - other.frame);
+    const output = { ...brief, bookings, cuts };
     // What was to come when the output was last heard of may have been cancelled since.
     const past = before?.live ? before.cuts.filter(({ frame }) => frame < output.cuts[0]?.frame) : [];
     if (output.live) for (const cut of [...past, output.cuts[0]]) this.onAired(output, cut);

@@ -240,6 +240,26 @@ describe("the desk's API", () => {
     assert.ok(outputs().every(({ name }) => name === "news/out1"));
   });
 
+  test("brief events bring an output's bookings once, and again only when they change", async () => {
+    const { sender, sequence, frame } = await show.take("news/out1", ["v1/cam1"], {
+      frame: (await frameNow()) + 90_000,
+    });
+    await eventually(async () => (await show.output("news/out1")).bookings.length === 1);
+    const brief = await show.open("/v1/events?production=news&brief=1");
+    const whole = await show.open("/v1/events?production=news");
+    /** @param {typeof brief} socket */
+    const outputs = ({ events }) => events.flatMap((event) => event.outputs ?? []);
+    await show.take("news/out1", ["v1/cam2"]);
+    await eventually(() => [brief, whole].every((each) => outputs(each).at(-1)?.program[0] === "v1/cam2"));
+    assert.equal(outputs(brief)[0].bookings[0].frame, frame);
+    const { cuts, bookings } = outputs(whole).at(-1);
+    assert.deepEqual([cuts.length, bookings.length], [2, 1]);
+    assert.deepEqual([outputs(brief).at(-1).cuts, outputs(brief).at(-1).bookings], [[cuts[0]], null]);
+    await show.call("/v1/cancels", { production: "news", booking: { sender, sequence } });
+    await eventually(() => outputs(brief).some(({ bookings }) => bookings?.length === 0));
+    await assert.rejects(show.open("/v1/events?brief=yes"), /400/);
+  });
+
   test("proxies come as JPEG files, and only while someone watches", async () => {
     const { send, instants, socket } = await show.open("/v1/commands");
     const watched = () => show.metric("london/desk", "desk_watched_cameras");

@@ -191,8 +191,9 @@ void Api::open_socket(const Call& call) {
   if (call.request.header("sec-websocket-key").empty()) {
     throw ApiError(426, "bad_request", call.request.path() + ": it is a WebSocket");
   }
-  const Query query(call.request.target, {"production"});
-  Following following{.events = call.request.path() == "/v1/events"};
+  const Query query(call.request.target, {"production", "brief"});
+  Following following{.events = call.request.path() == "/v1/events",
+                      .is_brief = query.integer("brief", 1, 0) == 1};
   if (query.has("production")) following.only = query.productions(*context_.desk_handle.show(), call.grant);
   call.reply(streams_.upgrade(call.request, call.token_hash, std::move(following)));
 }

@@ -247,32 +247,41 @@ std::string report_production(const Snapshot& snapshot, const Production& produc
                      watched == nullptr ? 0 : to_ms(watched->view->lead));
 }
 
-std::string report_output(const Snapshot& snapshot, const Output& output) {
+std::string OutputReport::whole() const {
+  return fmt::format(R"({{{},"cuts":[{}],"bookings":[{}]}})", fields, cuts, bookings);
+}
+
+std::string OutputReport::brief(bool knows_bookings) const {
+  return fmt::format(R"({{{},"cuts":[{}],"bookings":{}}})", fields, unbooked_cuts,
+                     knows_bookings ? "null" : '[' + bookings + ']');
+}
+
+OutputReport report_output(const Snapshot& snapshot, const Output& output) {
   static const OutputView kUnheardOf;
   const Show& show = *snapshot.show;
   const auto* program = snapshot.program(output);
   const OutputView& view = program == nullptr ? kUnheardOf : *snapshot.view(output);
   const Sources on_air = program == nullptr ? Sources{} : program->second.cameras;
-  std::string cuts;
-  std::string bookings;
+  OutputReport report;
   for (const auto& [frame, cut] : view.cuts) {
     if (frame < program->first) continue;
     const Sources changes = cut.on_its_levels(cut.cameras);
     const std::string text = fmt::format(R"({{{},"changes":{}{}}})", cut_fields(show, output, frame, cut),
                                          report_sources(show, cameras_in(output, changes)),
                                          sound_field(show, output, "sound_changes", changes, kNotNamed));
-    add_item(cuts, text);
-    if (cut.is_booking() && frame != program->first) add_item(bookings, text);
+    add_item(report.cuts, text);
+    add_item(cut.is_booking() && frame != program->first ? report.bookings : report.unbooked_cuts, text);
   }
-  return fmt::format(R"({{"name":{},"production":{},"live":{},"program":{},"preview":{},{},)"
-                     R"("locked_by":{},"lost":{},"air":{},"cuts":[{}],"bookings":[{}]}})",
-                     json_string(output.name), json_string(show.name_of(output.production)),
-                     program != nullptr && snapshot.is_live(output.production),
-                     report_sources(show, cameras_in(output, on_air)) + sound_fields(show, output, on_air),
-                     report_preview(show, output, view.preview), previewer_fields(view),
-                     text_or_null(view.locked_by),
-                     program == nullptr ? "[]" : report_sources(show, lost_sources(output, program->second)),
-                     report_air(lookup(*snapshot.airs, output.id)), cuts, bookings);
+  report.fields = fmt::format(
+      R"("name":{},"production":{},"live":{},"program":{},"preview":{},{},)"
+      R"("locked_by":{},"lost":{},"air":{})",
+      json_string(output.name), json_string(show.name_of(output.production)),
+      program != nullptr && snapshot.is_live(output.production),
+      report_sources(show, cameras_in(output, on_air)) + sound_fields(show, output, on_air),
+      report_preview(show, output, view.preview), previewer_fields(view), text_or_null(view.locked_by),
+      program == nullptr ? "[]" : report_sources(show, lost_sources(output, program->second)),
+      report_air(lookup(*snapshot.airs, output.id)));
+  return report;
 }
 
 std::string outputs_fields(const Snapshot& snapshot, std::string_view productions, std::string_view outputs) {
@@ -287,7 +296,7 @@ std::string outputs_fields(const Snapshot& snapshot, const std::vector<Id>& ids)
     if (production == nullptr) continue;
     add_item(productions, report_production(snapshot, *production));
     for (const Id output : production->outputs)
-      add_item(outputs, report_output(snapshot, snapshot.show->outputs.at(output)));
+      add_item(outputs, report_output(snapshot, snapshot.show->outputs.at(output)).whole());
   }
   return outputs_fields(snapshot, productions, outputs);
 }

@@ -19,7 +19,18 @@ Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& sco
 // These give JSON text. Fields are the inside of an object, to which the caller adds.
 std::string clock_fields(const Snapshot& snapshot);
 std::string report_production(const Snapshot& snapshot, const Production& production);
-std::string report_output(const Snapshot& snapshot, const Output& output);
+/// An output in JSON, in parts, since its bookings can be long and seldom change.
+struct OutputReport {
+  std::string fields;  ///< All but the lists below.
+  std::string cuts;
+  std::string unbooked_cuts;
+  std::string bookings;
+
+  std::string whole() const;
+  /// No cut is in it twice, and it has null for bookings that the reader knows.
+  std::string brief(bool knows_bookings) const;
+};
+OutputReport report_output(const Snapshot& snapshot, const Output& output);
 /// The clock, and these productions with their outputs.
 std::string outputs_fields(const Snapshot& snapshot, const std::vector<Id>& ids);
 /// The same, from the insides of the two lists.

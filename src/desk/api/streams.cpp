@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "desk/api/json_text.h"
-#include "desk/api/reports.h"
 
 namespace framelock {
 namespace {
@@ -91,7 +90,10 @@ void Streams::greet(Client& client, Following following) {
     announce(snapshot, production);
     const Told& told = told_.at(id);
     add_item(productions, told.production);
-    for (const Id output : production.outputs) add_item(outputs, told.outputs.at(output).text);
+    for (const Id output : production.outputs) {
+      const OutputReport& report = told.outputs.at(output).report;
+      add_item(outputs, following.is_brief ? report.brief(false) : report.whole());
+    }
   }
   client.socket->send(event_of_fields("outputs", outputs_fields(snapshot, productions, outputs)));
   client.following = std::move(following);
@@ -183,9 +185,10 @@ void Streams::announce(const Snapshot& snapshot, const Production& production) {
   const bool is_new_view = watched != nullptr && std::exchange(told.view, watched->view) != watched->view;
 
   std::string outputs;
+  std::string brief_outputs;
   for (const Id id : production.outputs) {
     const Output& output = show_->outputs.at(id);
-    auto& [since, bytes, told_air, text] = told.outputs[id];
+    auto& [since, bytes, told_air, report] = told.outputs[id];
     const auto* program = snapshot.program(output);
     const auto on_air = program == nullptr ? std::nullopt : std::optional(program->first);
     bool changed = std::exchange(since, on_air) != on_air || tell_all;
@@ -198,13 +201,18 @@ void Streams::announce(const Snapshot& snapshot, const Production& production) {
       const Buffer before = std::exchange(bytes, encode(*snapshot.view(output)));
       changed |= before != bytes;
     }
-    if (changed) add_item(outputs, text = report_output(snapshot, output));
+    if (!changed) continue;
+    const OutputReport before = std::exchange(report, report_output(snapshot, output));
+    add_item(outputs, report.whole());
+    add_item(brief_outputs, report.brief(!before.fields.empty() && before.bookings == report.bookings));
   }
   if (outputs.empty() && !tell_all) return;
 
   const auto message = event_of_fields("outputs", outputs_fields(snapshot, summary, outputs));
+  const auto brief = event_of_fields("outputs", outputs_fields(snapshot, summary, brief_outputs));
   for (const Client& client : clients_) {
-    if (client.following.includes(client.grant, production)) client.socket->send(message);
+    if (client.following.includes(client.grant, production))
+      client.socket->send(client.following.is_brief ? brief : message);
   }
 }
 

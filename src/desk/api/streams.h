@@ -4,6 +4,7 @@
 
 #include "desk/api/listeners.h"
 #include "desk/api/pictures/viewers.h"
+#include "desk/api/reports.h"
 #include "desk/api/view_events.h"
 
 namespace framelock {
@@ -14,6 +15,7 @@ inline constexpr std::size_t kMaxSocketsPerToken = 256;
 /// What a socket is told, beyond the answers to its own commands.
 struct Following {
   bool events = false;
+  bool is_brief = false;  ///< As in OutputReport.
   std::vector<Id>
       only;  ///< Productions. Empty for all that the token sees, those that a reload adds included.
 
@@ -46,7 +48,7 @@ class Streams {
       std::optional<FrameNumber> on_air;  ///< The frame of the cut.
       Buffer view;
       std::optional<Air> air;
-      std::string text;
+      OutputReport report;
     };
     std::string production;
     std::shared_ptr<const View> view;
