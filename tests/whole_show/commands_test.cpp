@@ -224,6 +224,18 @@ TEST(Views, AreLiveOnlyWhileTheScheduleRuns) {
   EXPECT_TRUE(studio.view().live);
 }
 
+TEST(Views, LapseASecondAfterTheLastTickThoughARouterStillAnswers) {
+  for (int late_ms = 0; late_ms < 200; late_ms += 50) {
+    Studio studio(
+        fmt::format(R"({{ at_s = 1.{:03}, for_s = 6, do = "kill", node = ["a/r1", "a/r2"] }})", late_ms));
+    const auto is_live = [&] { return studio.desk().shared_views().get()->at(kHome).live; };
+    studio.world.run_until([&] { return studio.cluster.machine(id_of("a/r1")).node() == nullptr; }, 3s);
+    EXPECT_TRUE(is_live());
+    studio.world.run_for(1s + 2 * studio.show->rate.period());
+    EXPECT_FALSE(is_live()) << late_ms;
+  }
+}
+
 TEST(Desk, NamesAMistakeAndSendsNothing) {
   Studio studio;
   const auto mistake = [&](const Action& action) { return find_mistake(*studio.show, kHome, action); };

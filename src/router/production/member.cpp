@@ -125,7 +125,7 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   leasing_.poll(now);
   if (on_time(now)) {
     node_.confirm_time();
-    watchers_.tell(now, member_.state());
+    watchers_.tell(now, member_.state(), member_.committed());
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
   return std::min({effects.wake, era_asker_.poll(now), now + 100ms});

@@ -14,11 +14,13 @@ constexpr Duration kLookEvery = 500ms;
 void Watchers::on_watch(MonoTime now, Id desk, const Watch& watch) {
   Watcher& watcher = watchers_[desk];
   watcher.watch = watch;
+  watcher.watch.sent = std::max(watch.sent, MonoTime{});
   watcher.until = now + kWatchLife;
   watcher.asked = true;
 }
 
-void Watchers::tell(MonoTime now, const ScheduleState& state) {
+void Watchers::tell(MonoTime now, const ScheduleState& state, FrameNumber committed) {
+  if (std::exchange(committed_, committed) != committed) next_tick_due_ = now + node_.show().rate.period();
   std::erase_if(watchers_, [&](const auto& watcher) { return now >= watcher.second.until; });
   if (watchers_.empty()) return;
   std::optional<ViewChange> change;
@@ -31,8 +33,10 @@ void Watchers::tell(MonoTime now, const ScheduleState& state) {
     told_.apply(change.emplace(told_.change_to(state, is_thorough)));
     if (!has_moved && told_.digest() == before) change.reset();
   }
+  // The others may have gone on without this router, so its word is only as fresh as its last tick.
+  const Duration overdue = std::max<Duration>(now - next_tick_due_, 0s);
   for (auto& [desk, watcher] : watchers_) {
-    Heartbeat heartbeat{state.changed, watcher.watch.sent, told_.digest(), change};
+    Heartbeat heartbeat{state.changed, watcher.watch.sent - overdue, told_.digest(), change};
     heartbeat.is_whole =
         watcher.watch.stuck_at.value_or(told_.digest()) != told_.digest() && now >= watcher.next_whole;
     if (heartbeat.is_whole) {

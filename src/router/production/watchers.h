@@ -14,7 +14,7 @@ class Watchers {
   void on_watch(MonoTime now, Id desk, const Watch& watch);
   /// Call it only while ticks are being committed on time, since silence is how a desk learns that they are
   /// not.
-  void tell(MonoTime now, const ScheduleState& state);
+  void tell(MonoTime now, const ScheduleState& state, FrameNumber committed);
 
  private:
   struct Watcher {
@@ -28,6 +28,8 @@ class Watchers {
   Id production_;
   std::map<Id, Watcher> watchers_;
   KeptView told_;
+  FrameNumber committed_ = 0;
+  MonoTime next_tick_due_;
   MonoTime next_change_;
   MonoTime next_look_;
 };
