@@ -10,6 +10,8 @@
 namespace framelock::rtp {
 namespace {
 
+constexpr Duration kSavePeriod = 1min;
+
 std::string place_of(const RtpInput& input) {
   return fmt::format("{}@{}", input.listen.to_string(), input.connected_at.time_since_epoch().count());
 }
@@ -18,6 +20,9 @@ std::string place_of(const RtpInput& input) {
 
 Holders::Holders(std::filesystem::path file) : file_(std::move(file)) {
   if (file_.empty()) return;
+  std::error_code missing;
+  const auto saved = std::filesystem::last_write_time(file_, missing);
+  follows_restart_ = !missing && saved > std::chrono::file_clock::now() - kLongestRestart;
   std::ifstream lines(file_);
   std::uint32_t flow = 0;
   for (std::string place, text; lines >> flow >> place >> text;) {
@@ -36,8 +41,10 @@ std::set<Address> Holders::of(Id flow, const RtpInput& input) const {
 void Holders::note(Id flow, const RtpInput& input, const std::set<Address>& holder) {
   const std::pair noted(place_of(input), holder);
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(holders_[flow], noted) != noted && !file_.empty())
-    saver_.save("Which senders hold the inputs", [this] { save(); });
+  const auto now = std::chrono::steady_clock::now();
+  if ((std::exchange(holders_[flow], noted) == noted && now < next_save_) || file_.empty()) return;
+  next_save_ = now + kSavePeriod;
+  saver_.save("Which senders hold the inputs", [this] { save(); });
 }
 
 void Holders::save() const {

@@ -105,8 +105,7 @@ class Reader final : public ServiceLoop {
         stream.input.emplace(
             camera, key.second, setting, show().rate,
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing);
-        // Data may come too seldom to wait for.
-        if (key.second != Use::kData) stream.input->expect(holders_->of(flow_of(key), setting));
+        stream.input->expect(holders_->of(flow_of(key), setting), holders_->follows_restart());
         if (key.second == Use::kPicture)
           stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
       }

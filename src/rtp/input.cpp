@@ -198,9 +198,10 @@ std::set<Address> Input::holder() const {
   return addresses;
 }
 
-Duration Input::wait_for_expected(const Address& name) const {
+std::optional<Duration> Input::wait_for_expected(const Address& name) const {
   if (std::ranges::none_of(expected_, [&](const Address& from) { return lock_.listens_to(from); })) return 0s;
-  Duration wait = 1s;
+  std::optional<Duration> wait;
+  if (!follows_restart_) wait = 1s;
   for (const Address& from : expected_) {
     for (std::size_t leg = 0; leg < setting_.legs(); ++leg) {
       const Address expected = merger_ ? merger_->name_of(leg, from) : from;
@@ -209,13 +210,15 @@ Duration Input::wait_for_expected(const Address& name) const {
       if (name.ip == expected.ip) wait = SenderLock::kStopped;
     }
   }
-  return wait;
+  // Data may come too seldom to wait for.
+  return wait && use_ == Use::kData ? 0s : wait;
 }
 
 bool Input::claim(const Sender& sender) {
   first_claimed_at_ = first_claimed_at_.value_or(now_);
-  if (const Duration wait = wait_for_expected(sender.address); wait > 0s && now_ < *first_claimed_at_ + wait)
-    return false;
+  const auto wait = wait_for_expected(sender.address);
+  if (!wait) kept_out_ = {sender, now_};
+  if (!wait || (*wait > 0s && now_ < *first_claimed_at_ + *wait)) return false;
   expected_.clear();
   return lock_.deliver(now_, sender);
 }
@@ -302,6 +305,8 @@ Input::Alarms Input::alarms(MonoTime now) const {
   }
   if (const auto rival = lock_.rival(now - kAlarmHold))
     alarms.emplace_back("rtp_two_senders", describe_rival(*rival, feed != nullptr));
+  if (kept_out_ && !expected_.empty() && now < kept_out_->second + kAlarmHold)
+    alarms.emplace_back("rtp_two_senders", describe_rival(kept_out_->first, false));
   const bool is_on_air = feed != nullptr && lock_.holder() && now < feed->heard_at + kAlarmHold / 2;
   for (std::size_t leg = 0; merger_ && is_on_air && leg < leg_heard_at_.size(); ++leg) {
     if (now < leg_heard_at_.at(leg) + kAlarmHold) continue;
@@ -319,7 +324,7 @@ std::string Input::describe_silence(MonoTime now) const {
 }
 
 std::string Input::describe_rival(const Sender& rival, bool holder_is_heard) const {
-  const Address& holder = lock_.holder()->address;
+  const Address& holder = lock_.holder() ? lock_.holder()->address : *expected_.begin();
   std::string text = fmt::format(
       "{} {}, so a second sender to {}, {}, is ignored", holder_is_heard ? "comes from" : "last came from",
       holder.to_string(), setting_.listen.to_string(),

@@ -38,8 +38,12 @@ class Input final : Feed::Owner {
   /// The camera keeps its sender, unless the setting names another or has a new address.
   void change(std::string camera, RtpInput setting);
   void offer_slices_to(Slicer slicer) { slicer_ = std::move(slicer); }
-  /// That sender held it before the gateway's restart, so any other waits a while for it.
-  void expect(std::set<Address> holder) { expected_ = std::move(holder); }
+  /// That sender held it when the gateway last ran, so any other waits a while for it. After a mere restart,
+  /// another machine stays barred.
+  void expect(std::set<Address> holder, bool follows_restart = false) {
+    expected_ = std::move(holder);
+    follows_restart_ = follows_restart;
+  }
   /// The addresses by which it is known, on either leg.
   std::set<Address> holder() const;
   const RtpInput& setting() const { return setting_; }
@@ -79,7 +83,8 @@ class Input final : Feed::Owner {
   void drop(const Sender& sender, std::string_view cause, int frames) override;
 
   void merge(std::size_t leg, const Address& from, const Packet& packet);
-  Duration wait_for_expected(const Address& name) const;
+  /// Empty if that sender is barred.
+  std::optional<Duration> wait_for_expected(const Address& name) const;
   void take(const Sender& sender, const Packet& packet);
   MonoTime due(const Sender& sender, const Feed& feed) const;
   Feed& feed_of(const Sender& sender);
@@ -102,6 +107,8 @@ class Input final : Feed::Owner {
   Slicer slicer_;
   SenderLock lock_;
   std::set<Address> expected_;
+  bool follows_restart_ = false;
+  std::optional<std::pair<Sender, MonoTime>> kept_out_;  ///< The last that `expected_` barred, and when.
   std::optional<MonoTime> first_claimed_at_;
   std::optional<LegMerger> merger_;
   std::optional<LegAligner> aligner_;  ///< Of the packets of `aligned_`, which is or was the holder.

@@ -6,6 +6,7 @@
 #include "rtp/holders.h"
 #include "rtp/media_clock.h"
 #include "rtp/venue.h"
+#include "support/scratch.h"
 
 namespace framelock::rtp {
 namespace {
@@ -98,6 +99,32 @@ TEST(Senders, AStrayGainsNothingByTheGatewaysRestart) {
     }
     EXPECT_EQ(missing(venue, kToday, kToday + 100), 5);
   }
+}
+
+TEST(Senders, AnotherMachineStaysBarredAfterARestartHoweverLongTheCameraIsAway) {
+  for (const bool is_named : {false, true}) {
+    Venue venue(kRaw);
+    venue.input.expect({kEncoder}, true);
+    for (FrameNumber frame = kToday; frame < kToday + 200; ++frame)
+      venue.receive(frame, frame_of(kRaw, frame), kOtherMachine);
+    EXPECT_TRUE(venue.pictures.empty());
+    EXPECT_THAT(venue.alarms(), ElementsAre(testing::HasSubstr(R"(set sender = "10.0.0.2")")));
+    if (is_named) venue.reload([](RtpInput& setting) { setting.sender = kOtherMachine; });
+    for (FrameNumber frame = kToday + 200; frame < kToday + 210; ++frame)
+      venue.receive(frame, frame_of(kRaw, frame), is_named ? kOtherMachine : kEncoder);
+    EXPECT_EQ(missing(venue, kToday + 200, kToday + 210), 0);
+  }
+}
+
+TEST(Senders, AStartAfterHoursOffIsNoRestart) {
+  const Scratch scratch;
+  const std::filesystem::path file = scratch.path() / "holders";
+  EXPECT_FALSE(Holders(file).follows_restart());
+  Holders(file).note(id_of("v1/cam1"), {}, {kEncoder});
+  std::filesystem::last_write_time(file, std::filesystem::last_write_time(file) - 2h);
+  EXPECT_FALSE(Holders(file).follows_restart());
+  Holders(file).note(id_of("v1/cam1"), {}, {kEncoder});
+  EXPECT_TRUE(Holders(file).follows_restart());
 }
 
 TEST(Senders, NobodyIsAwaitedAtAnInputThatHasBeenMovedOrConnectedSince) {
