@@ -139,10 +139,12 @@ double Clock::offset_of(MonoTime now, const Source& source, ShowTime said, doubl
 }
 
 /// Until a node locks, it judges slow paths against a presumed time. That is its last run's, if that is still
-/// good enough to lock on and the probes allow it, and otherwise its host's. After a boot they never allow it, since the monotonic clock has begun again.
+/// good enough to lock on and the probes allow it, and otherwise its host's. After a boot they never allow
+/// it, since the monotonic clock has begun again.
 bool Clock::presume_recalled_time(MonoTime now) {
   if (!recalled_ || now < recalled_->mono_origin || self().clock == ClockSource::kHost) return false;
-  if (to_seconds(recalled_->error) + to_seconds(now - recalled_->mono_origin) * kCoastingDrift > kFitToLock) return false;
+  if (to_seconds(recalled_->error) + to_seconds(now - recalled_->mono_origin) * kCoastingDrift > kFitToLock)
+    return false;
   const ShowTime host = std::exchange(timebase_.show_origin, recalled_->show(now));
   const bool is_allowed = std::ranges::any_of(sources_, [&](const auto& entry) {
     const Source& source = entry.second;
@@ -344,7 +346,8 @@ void Clock::update(MonoTime now, ShowTime host) {
     if (!timebase_.locked)
       confirmed_ = target->time.confirmed || do_most_hosts_agree(found, target->time) == true;
     timebase_.locked ? steer(now, *target) : lock(now, *target);
-    is_proven_ |= timebase_.locked && std::abs(target->time.offset) <= kFitToLock && (is_recalled || !found.slow_paths);
+    is_proven_ |=
+        timebase_.locked && std::abs(target->time.offset) <= kFitToLock && (is_recalled || !found.slow_paths);
   } else if (timebase_.locked) {
     timebase_.error += from_seconds(to_seconds(now - timebase_.mono_origin) * kCoastingDrift);
     bend(now, steady_skew_);

@@ -35,9 +35,11 @@ class Clock {
 
   void set_show(ShowPtr show);
 
-  /// The proven time of an earlier run. While it is fresh it tells a queue from a longer route, as a true host clock would. It is never a source of time.
+  /// The proven time of an earlier run. While it is fresh it tells a queue from a longer route, as a true
+  /// host clock would. It is never a source of time.
   void recall(const Timebase& earlier) { recalled_ = earlier; }
-  /// Whether no queue can have misled it: its time has been borne out over paths of their usual speed, or by a recalled time.
+  /// Whether no queue can have misled it: its time has been borne out over paths of their usual speed, or by
+  /// a recalled time.
   bool is_proven() const { return is_proven_; }
 
   /// The peers to probe, and how often.

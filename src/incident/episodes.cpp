@@ -233,14 +233,15 @@ void trim_to_pauses(Facts& of_one_path) {
   }
 }
 
-/// Each witness dates an outage from when it last heard the node, which on an idle link may be long before. The
-/// node ran until the last of them heard it. A witness that has started since never heard it at all.
+/// Each witness dates an outage from when it last heard the node, which on an idle link may be long before.
+/// The node ran until the last of them heard it. A witness that has started since never heard it at all.
 void trim_to_last_heard(Episode& outage, const std::map<Run, ShowTime>& run_starts) {
   const ShowTime first = outage.start;
   for (const FactPtr& fact : outage.facts) {
     if (fact->kind != "peer_down" || fact->start > first + kSlowestPace) continue;
     const ShowTime* started = lookup(run_starts, Run(fact->id.node, fact->id.run));
-    if (started == nullptr || *started < first - kSlowestPace) outage.start = std::max(outage.start, fact->start);
+    if (started == nullptr || *started < first - kSlowestPace)
+      outage.start = std::max(outage.start, fact->start);
   }
 }
 
@@ -318,7 +319,8 @@ Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
   }
   std::map<Run, ShowTime> run_starts;
   for (const FactPtr& fact : reported) {
-    if (fact->kind == kNodeStarted || fact->kind == kNodeCrashed) run_starts[{fact->id.node, fact->id.run}] = fact->start;
+    if (fact->kind == kNodeStarted || fact->kind == kNodeCrashed)
+      run_starts[{fact->id.node, fact->id.run}] = fact->start;
   }
   for (Episode& episode : all_) {
     if (episode.trouble == Trouble::kNode && episode.facts.front()->kind == "peer_down")

@@ -6,7 +6,7 @@
 // the outgoing sound's Id and the samples of its fade come between the header and the samples.
 //
 // Data: the frame's RFC 8331 payloads, one after another. Each begins with its 8-byte payload header, which
-// gives its length.
+// gives its length. One more byte follows if the frame is partial.
 #pragma once
 
 #include <algorithm>

@@ -79,12 +79,12 @@ bool is_leased_with(const Grain& joined, std::uint32_t salt) {
 }
 
 std::uint32_t content_of(const Grain& joined) {
-  constexpr int kCountBits = std::bit_width(kMaxLayers);
+  constexpr int kRankBits = std::bit_width(kMaxLayers) + 1;
   LayerList list;
   std::memcpy(list.data(), joined.symbols.front(), sizeof list);
   const auto layers = std::ranges::count_if(list, [](const LayerEntry& layer) { return layer.bytes > 0; });
-  return static_cast<std::uint32_t>(layers) << (32 - kCountBits) |
-         XXH32(list.data(), sizeof list, 0) >> kCountBits | 1U;
+  const auto rank = static_cast<std::uint32_t>(2 * layers + (is_partial_data(list[0].bytes) ? 0 : 1));
+  return rank << (32 - kRankBits) | XXH32(list.data(), sizeof list, 0) >> kRankBits | 1U;
 }
 
 GrainPtr preferred(GrainPtr one, GrainPtr other) {

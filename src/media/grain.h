@@ -50,8 +50,11 @@ constexpr bool is_leased(std::uint32_t version) { return version % 2 == 1; }
 bool is_leased_with(const Grain& joined, std::uint32_t salt);
 /// Whether the other replica may have made it from other layers, as from its own file of a still.
 constexpr bool may_vary(std::uint32_t version) { return (version & 2U) != 0; }
+/// Whether a frame of data with that many bytes may lack a packet that its gateway's twin has. Payloads are
+/// whole words, so one more byte says so.
+constexpr bool is_partial_data(std::size_t bytes) { return bytes % 2 == 1; }
 /// Names its layers, however they were sent. Never 0, and greater for more layers: a sound with the one that
-/// it fades from beats one without.
+/// it fades from beats one without. Whole data likewise beats partial data.
 std::uint32_t content_of(const Grain& joined);
 /// Of two copies of a frame, the one that every receiver plays. Either may be null.
 GrainPtr preferred(GrainPtr one, GrainPtr other);

@@ -57,6 +57,7 @@ struct TableReport {
   Id follows{};  ///< The picture on whose clock it has been found to be, if any.
   /// It takes its twin for gone, and may change tables unasked. So that twin must use none.
   bool decides_alone = false;
+  bool reuses_timestamps = false;  ///< This edition has granted that, as in TableChange.
 
   bool operator==(const TableReport&) const = default;
 };

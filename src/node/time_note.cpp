@@ -16,7 +16,8 @@ std::optional<Timebase> TimeNote::read() const {
 }
 
 void TimeNote::follow(const Timebase& timebase) {
-  if (saved_ && timebase.lock == saved_->lock && timebase.mono_origin < saved_->mono_origin + kSavePeriod) return;
+  if (saved_ && timebase.lock == saved_->lock && timebase.mono_origin < saved_->mono_origin + kSavePeriod)
+    return;
   saved_ = timebase;
   records_.put(kRecord, encode(timebase), {});
 }

@@ -61,6 +61,8 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
   for (const Id source : recipe.flows) {
     if (!layers.grains.emplace_back(grain_of(source))) layers.missing = source;
   }
+  if (config.essence == Essence::kData && !layers.missing)
+    layers.may_vary |= is_partial_data(layers.grains.front()->bytes);
   if (recipe.outgoing == Id{} || layers.missing) return layers;
   GrainPtr outgoing = grain_of(recipe.outgoing);
   layers.lacks_outgoing = !outgoing;

@@ -188,17 +188,20 @@ void DataFeed::close_due_frames() {
     const bool is_followed = later != open_.end() && later->second.packets.payloads.begin()->first ==
                                                          open.packets.payloads.rbegin()->first + 1;
     if (!is_followed && owner_.now() < due(frame, open)) return;
-    close_first();
+    close_first(is_followed);
   }
 }
 
-void DataFeed::close_first() {
+void DataFeed::close_first(bool is_followed) {
   const auto closed = open_.extract(open_.begin());
   const Gathering& packets = closed.mapped().packets;
   if (!has_no_hole(packets)) findings.note_loss(owner_.now());
   std::vector<Bytes> payloads;
   for (const auto& [sequence, payload] : packets.payloads) payloads.emplace_back(payload);
-  const Buffer grain = ancillary::join(payloads);
+  Buffer grain = ancillary::join(payloads);
+  const bool is_whole =
+      next_sequence_ && has_no_hole(packets) && (is_followed || (packets.is_marked && !marks_early_));
+  if (!is_whole && owner_.pairing().has_twin()) grain.push_back(0);  // See is_partial_data.
   next_sequence_ = packets.payloads.rbegin()->first + 1;
   closed_frame_ = closed.key();
 

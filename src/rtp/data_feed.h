@@ -58,7 +58,7 @@ class DataFeed final : public Feed {
   bool has_no_hole(const Gathering& packets) const;
   MonoTime due(FrameNumber frame, const OpenFrame& open) const;
   void close_due_frames();
-  void close_first();
+  void close_first(bool is_followed);
 
   bool is_interlaced_;
   int ntp_extension_;

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "venue/table_fit.h"
+#include "show/show.h"
 
 namespace framelock {
 namespace {
@@ -19,55 +19,56 @@ void TableFloor::raise_to(const TableFloor& other) {
   from = std::max(from, other.from);
 }
 
-void AgreedTable::note_heard(const Sighting& sighting, bool has_twin) {
+void AgreedTable::note_heard(const Sighting& sighting, std::uint32_t tie) {
   if (sighting.is_out_of_order) return;
   const ShowTime now = sighting.arrival;
-  if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5) {
-    jump_back_ = {now, sighting.sequence, last_tie_};
-  } else if (has_twin && sighting.is_free && sighting.may_follow_loss && reach_.timestamp && is_heard(now) &&
-             !may_have_gone_back(now) &&
-             scale_.periods_between(TableFit::tie_of(sighting.timestamp, sighting.came), last_tie_) > 0.5) {
-    jump_back_ = {now, std::nullopt, last_tie_};
-  }
+  // One odd timestamp by itself may be wild, and says nothing of the rest.
+  if (last_heard_ && odd_run_ != 1) note_carried(*last_heard_);
+  // Those that were lost may have kept the old pace, up to a jump back at this one.
+  if (sighting.may_follow_loss && is_heard(now))
+    note_carried(last_tie_ +
+                 static_cast<std::uint32_t>(TickScale::ticks_at(sighting.came - scale_.rate().period())));
+  if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5)
+    jump_back_ = {now, sighting.sequence};
+  if (has_passed(carried_, sighting.timestamp - static_cast<std::uint32_t>(scale_.period() / 2)))
+    carried_twice_ = carried_;
   last_heard_ = sighting.timestamp;
   heard_at_ = now;
+  odd_run_ = sighting.captured || !sighting.has_stamps ? 0 : odd_run_ + 1;
+  if (odd_run_ != 1) last_tie_ = tie;
+}
+
+void AgreedTable::note_carried(std::uint32_t timestamp) {
+  if (!has_passed(carried_, timestamp)) carried_ = timestamp;
 }
 
 void AgreedTable::note_used(const Sighting& sighting, FrameNumber frame) {
-  if (!has_passed(reach_, sighting.timestamp)) reach_.timestamp = sighting.timestamp;
+  if (!has_passed(reach_.timestamp, sighting.timestamp)) reach_.timestamp = sighting.timestamp;
   reach_.frame = std::max(reach_.frame, frame);
-  last_tie_ = TableFit::tie_of(sighting.timestamp, sighting.captured.value_or(sighting.came));
   if (jump_back_ && sighting.waits_since.value_or(sighting.arrival) >= jump_back_->at) jump_back_.reset();
 }
 
 bool AgreedTable::is_heard(ShowTime now) const { return last_heard_ && now - heard_at_ <= kMaxDelay; }
 
 std::optional<std::uint16_t> AgreedTable::went_back_at(ShowTime now) const {
-  return may_have_gone_back(now) ? jump_back_->sequence : std::nullopt;
+  return jump_back_ && now - jump_back_->at < kTimeToFollowBack ? std::optional(jump_back_->sequence)
+                                                                : std::nullopt;
 }
 
-bool AgreedTable::may_have_gone_back(ShowTime now) const {
-  return jump_back_ && now - jump_back_->at < kTimeToFollowBack;
+bool AgreedTable::may_be_taken(const Sighting& sighting, const FrameTable::Entry& entry) const {
+  const std::uint32_t period_begins = sighting.timestamp - static_cast<std::uint32_t>(entry.ticks_in);
+  if (sighting.is_out_of_order) return has_passed(carried_twice_, period_begins);
+  return has_passed(carried_, period_begins) || has_passed(reach_.timestamp, period_begins);
 }
 
-/// It is then as late as the jump was long, unless the table has followed.
-bool AgreedTable::may_be_used_again(const Sighting& sighting, std::uint32_t lead) const {
-  if (!sighting.is_free || !may_have_gone_back(sighting.arrival)) return false;
-  const std::uint32_t tie = TableFit::tie_of(sighting.timestamp, sighting.came);
-  const bool is_late_for_table = scale_.periods_between(tie, lead) + 0.5 > TableFit::kStepPeriods;
-  const bool is_later_than_before = scale_.periods_between(tie, jump_back_->tie_before) > 0.5;
-  return has_passed(reach_, sighting.timestamp) || is_late_for_table ||
-         (is_later_than_before && edition_ <= jump_back_->at);
-}
-
-bool AgreedTable::has_passed(const TableReach& reach, std::uint32_t timestamp) const {
-  if (!reach.timestamp) return false;
-  const std::int64_t behind = static_cast<std::int32_t>(*reach.timestamp - timestamp);
+bool AgreedTable::has_passed(std::optional<std::uint32_t> furthest, std::uint32_t timestamp) const {
+  if (!furthest) return false;
+  const std::int64_t behind = static_cast<std::int32_t>(*furthest - timestamp);
   return behind >= 0 && behind <= 2 * scale_.same_clock_ticks();
 }
 
 bool AgreedTable::has_either_passed(std::uint32_t timestamp) const {
-  return has_passed(reach_, timestamp) || has_passed(twins_reach_, timestamp);
+  return has_passed(reach_.timestamp, timestamp) || has_passed(twins_reach_.timestamp, timestamp);
 }
 
 FrameNumber AgreedTable::last_in_use() const {
@@ -111,6 +112,7 @@ void AgreedTable::publish(const std::optional<TableSegment>& segment, bool reuse
   edition_ = std::max(now, edition_ + 1ns);
   change_.reset();
   ++revision_;
+  reuses_timestamps_ = reuses_timestamps;
   if (reuses_timestamps) reuse_timestamps(went_back_at(now));
 }
 
@@ -119,7 +121,9 @@ void AgreedTable::reuse_timestamps(std::optional<std::uint16_t> sequence) {
   reach_.timestamp.reset();
   if (!jump_back_) return;
   given_up_until_ = std::max(given_up_until_, jump_back_->at);
-  if (jump_back_->sequence == sequence) jump_back_.reset();
+  if (jump_back_->sequence != sequence) return;
+  jump_back_.reset();
+  carried_ = carried_twice_ = std::nullopt;
 }
 
 bool AgreedTable::may_have_aired(const Sighting& sighting) const {
@@ -133,9 +137,9 @@ void AgreedTable::hear(const TableReport& twins) {
   if (twins.edition <= edition_) return;
   table_ = FrameTable(scale_, twins.segments);
   edition_ = twins.edition;
+  reuses_timestamps_ = twins.reuses_timestamps;
   const auto asked = std::exchange(change_, std::nullopt).value_or(TableChange{});
-  const TableSegment* const last = table_.last();
-  if (last != nullptr && floor(last->lead).from > last->from) reuse_timestamps(asked.went_back_at);
+  if (reuses_timestamps_) reuse_timestamps(asked.went_back_at);
 }
 
 }  // namespace framelock

@@ -26,18 +26,23 @@ class AgreedTable {
   const std::optional<TableChange>& change() const { return change_; }
   /// It changes whenever the twin must hear at once.
   std::uint32_t revision() const { return revision_; }
-  TableReport report() const { return {edition_, table_.segments(), change_, reach_}; }
+  TableReport report() const {
+    return {.edition = edition_,
+            .segments = table_.segments(),
+            .change = change_,
+            .reach = reach_,
+            .reuses_timestamps = reuses_timestamps_};
+  }
 
-  /// What a gateway has lost matters only if it `has_twin`, which may have sent that.
-  void note_heard(const Sighting& sighting, bool has_twin);
+  /// `tie` is as in TableFit.
+  void note_heard(const Sighting& sighting, std::uint32_t tie);
   void note_used(const Sighting& sighting, FrameNumber frame);
   bool is_heard(ShowTime now) const;
   /// The sequence number at which the stream's timestamps have just gone back, if they have.
   std::optional<std::uint16_t> went_back_at(ShowTime now) const;
-  /// Whether they have, or may have among packets that were lost.
-  bool may_have_gone_back(ShowTime now) const;
-  /// Then this says whether the timestamp may have been another picture's too.
-  bool may_be_used_again(const Sighting& sighting, std::uint32_t lead) const;
+  /// Whether a packet that the source sent before this one may have that frame, or a later one. The twin may
+  /// have sent it, whatever this gateway did with it.
+  bool may_be_taken(const Sighting& sighting, const FrameTable::Entry& entry) const;
   /// For a packet that has waited or been overtaken: whether the twin may have sent it under another entry.
   bool may_have_aired(const Sighting& sighting) const;
   /// The twin never answered, and may have sent what has waited until now.
@@ -59,12 +64,12 @@ class AgreedTable {
  private:
   struct JumpBack {
     ShowTime at;
-    std::optional<std::uint16_t> sequence;  ///< Empty if it is only suspected.
-    std::uint32_t tie_before = 0;           ///< As in TableFit.
+    std::uint16_t sequence = 0;
   };
 
+  void note_carried(std::uint32_t timestamp);
   void reuse_timestamps(std::optional<std::uint16_t> sequence);
-  bool has_passed(const TableReach& reach, std::uint32_t timestamp) const;
+  bool has_passed(std::optional<std::uint32_t> furthest, std::uint32_t timestamp) const;
 
   TickScale scale_;
   FrameTable table_;
@@ -75,7 +80,12 @@ class AgreedTable {
   TableReach twins_reach_;
   std::optional<std::uint32_t> last_heard_;
   ShowTime heard_at_;
+  int odd_run_ = 0;  ///< Of the timestamps up to that, which were not believed.
   std::uint32_t last_tie_ = 0;
+  /// The furthest timestamp that the stream may have had before the last one heard.
+  std::optional<std::uint32_t> carried_;
+  std::optional<std::uint32_t> carried_twice_;  ///< What that was when the stream was last behind it.
+  bool reuses_timestamps_ = false;
   std::optional<JumpBack> jump_back_;
   ShowTime given_up_until_;
 };

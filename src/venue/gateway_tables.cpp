@@ -51,7 +51,9 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   decide_alone_if_due(stream, now);
   const bool is_straggler = sighting.is_out_of_order && !sighting.reorders && stream.latest;
   if (!sighting.waits_since && !is_straggler) {
-    stream.agreed.note_heard(sighting, !standing_.is_alone && !standing_.is_gone);
+    const ShowTime captured =
+        tie && !rights.hears_late ? tie->captured : sighting.captured.value_or(sighting.came);
+    stream.agreed.note_heard(sighting, TableFit::tie_of(sighting.timestamp, captured));
     if (stream.latest) stream.earlier_timestamp = stream.latest->timestamp;
     stream.latest = sighting;
     if (sighting.captured) stream.fit.note(sighting);
@@ -62,7 +64,7 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   const bool is_odd = !sighting.captured && sighting.has_stamps;
   if (is_odd) {
     const auto entry = entry_for(stream, sighting.timestamp, now);
-    if (!entry || !stream.tie) return {Fate::kUntimed};
+    if (!entry || !stream.tie || rights.hears_late) return {Fate::kUntimed};
     const std::uint32_t own = tie_by_arrival(sighting);
     const bool is_held_up = stream.fit.periods_late(entry->segment.lead, own) > 0 &&
                             is_near(entry->segment, own) && may_be_held_up(stream, entry->segment, now);
@@ -84,6 +86,10 @@ void GatewayTables::steer(Stream& stream, const Sighting& sighting) {
   const std::uint32_t tie = *stream.tie;
   if (const Stream* const picture = picture_of(stream, now))
     return steer_to_picture(stream, *picture, sighting);
+  // A key lays no table of its own while its fill's first is on its way.
+  if (const Stream* const fill = lookup(streams_, stream.picture);
+      fill && stream.essence == Essence::kPicture && fill->agreed.is_heard(now) && fill->agreed.change())
+    return;
   const TableSegment* const last =
       silence(stream, now) <= kTableLife ? stream.agreed.table().last() : nullptr;
   if (!sighting.has_stamps) {
@@ -150,7 +156,9 @@ bool GatewayTables::may_use(const Stream& stream, const Sighting& sighting,
   const ShowTime now = sighting.arrival;
   if (stream.agreed.is_in_question(sighting.timestamp, now)) return false;
   const double own_lateness = stream.fit.periods_late(entry.segment.lead, tie_by_arrival(sighting));
-  if (stream.agreed.may_be_used_again(sighting, entry.segment.lead)) return false;
+  // After a jump back it is as late as the jump was long, until the table has followed.
+  if (sighting.is_free && stream.agreed.went_back_at(now) && own_lateness > TableFit::kStepPeriods)
+    return false;
   if (const Stream* const picture = picture_of(stream, now)) {
     // A key airs only where its fill's table would put it.
     const auto pictures = picture->agreed.table().find(sighting.timestamp + stream.picture_lead, now);
@@ -169,6 +177,7 @@ bool GatewayTables::is_spare(const Stream& stream, const Sighting& sighting,
   if (stream.essence != Essence::kPicture || sighting.reorders) return false;
   if (entry.periods_early > 0) return true;
   if (standing_.is_alone) return false;
+  if (sighting.is_free && stream.agreed.may_be_taken(sighting, entry)) return true;
   const std::int32_t step = sighting.may_follow_loss
                                 ? stream.fit.short_step()
                                 : static_cast<std::int32_t>(sighting.timestamp - stream.earlier_timestamp);
@@ -197,14 +206,17 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
     return std::abs(other - frame) <= scale_.rate().frames_in(kNear);
   };
   auto& numbered = root->by_arrival;
-  const auto same = std::ranges::find_if(
-      numbered, [&](const auto& each) { return each.first == sighting.timestamp && is_close(each.second); });
-  if (same != numbered.end() && !stands_still) {
-    frame = same->second;
-  } else {
-    numbered.push_front({sighting.timestamp, frame});
-  }
-  if (frame < segment.first) return {Fate::kSpare, frame};
+  const auto same = std::ranges::find_if(numbered, [&](const Numbered& each) {
+    return each.timestamp == sighting.timestamp && is_close(each.frame);
+  });
+  if (same != numbered.end() && !stands_still) frame = same->frame;
+  const bool is_picture = stream.essence == Essence::kPicture && !sighting.reorders;
+  const bool is_taken =
+      is_picture && std::ranges::any_of(numbered, [&](const Numbered& each) {
+        return each.is_picture && each.frame == frame && each.timestamp != sighting.timestamp;
+      });
+  numbered.push_front({sighting.timestamp, frame, is_picture && !is_taken});
+  if (frame < segment.first || is_taken) return {Fate::kSpare, frame};
   stream.agreed.note_used(sighting, frame);
   return {.fate = Fate::kPlaced, .frame = frame, .is_by_arrival = true};
 }

@@ -16,6 +16,8 @@ struct TableRights {
   /// Its twin cannot be starting a table for the same new clock.
   bool may_start = true;
   FrameNumber first = 0;  ///< Frames before this are left to the last lead.
+  /// The twin hears the stream sooner, so a timestamp that has leapt ahead may seem to be on time here.
+  bool hears_late = false;
 };
 
 /// Gives each packet its frame, and changes a table that no longer suits its stream. Streams on one clock get
@@ -60,6 +62,12 @@ class GatewayTables {
   /// jumped.
   static constexpr double kEarlyPeriods = 1.5;
 
+  struct Numbered {
+    std::uint32_t timestamp = 0;
+    FrameNumber frame = 0;
+    bool is_picture =
+        false;  ///< It has aired as one, so no picture with another timestamp may have that frame.
+  };
   struct Stream {
     Stream(Id stream_flow, TickScale scale, Essence stream_essence)
         : flow(stream_flow), essence(stream_essence), agreed(scale), fit(scale, stream_essence) {}
@@ -80,7 +88,7 @@ class GatewayTables {
     std::optional<ShowTime> apart_since;  ///< Of a key, from its fill.
     TableRights rights;
     /// The timestamps that it, or a stream that follows it, has lately numbered by arrival.
-    boost::circular_buffer<std::pair<std::uint32_t, FrameNumber>> by_arrival{16};
+    boost::circular_buffer<Numbered> by_arrival{64};
     std::optional<std::uint32_t> last_lead;
   };
   /// A stream that is to get a segment, with that segment's lead.

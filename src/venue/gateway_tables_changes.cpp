@@ -124,12 +124,7 @@ void GatewayTables::decide_alone_if_due(Stream& stream, ShowTime now) {
   if (!stream.agreed.change() || !standing_.has_news(now) || twin_decides_alone_) return;
   const TableChange asked = *stream.agreed.change();
   const bool has_stopped = standing_.is_alone || (decides_alone_ && now - alone_since_ >= kTimeToStop);
-  // Frames that are numbered by arrival are in no table that a twin which returns could go on using.
-  const TableSegment* const last = stream.agreed.table().last();
-  const bool takes_over =
-      standing_.is_gone && asked.segment.is_by_arrival && last != nullptr && last->is_by_arrival;
-  if (!has_stopped && !takes_over && now - std::max(asked.asked, in_touch_since_) < TwinStanding::kWordLife)
-    return;
+  if (!has_stopped && now - std::max(asked.asked, in_touch_since_) < TwinStanding::kWordLife) return;
   Changes changes;
   for (auto& [flow, member] : streams_) {
     const auto& change = member.agreed.change();
@@ -151,6 +146,12 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
   const std::scoped_lock lock(mutex_);
   const ShowTime now = std::max(standing.heard, standing.routers_said);
   if (!standing_.has_news(now)) in_touch_since_ = now;
+  // It may answer after a restart, and will not know what it had sent.
+  if (standing.is_gone && !standing_.is_gone) {
+    for (auto& [flow, stream] : streams_) {
+      if (stream.agreed.change()) stream.agreed.give_up_waiting(now);
+    }
+  }
   standing_ = standing;
   const bool decides_alone = standing.is_gone && now - standing.twin_said >= TwinStanding::kNewsLife;
   if (std::exchange(decides_alone_, decides_alone) != decides_alone) {

@@ -81,6 +81,7 @@ class Pairing {
   /// The course that came of that guidance. Null unless it is the lead's.
   virtual void steer_by(const Course* course) = 0;
 
+  virtual bool has_twin() const = 0;
   /// Whether this gateway may send a frame that it has whole.
   virtual bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) = 0;
 };

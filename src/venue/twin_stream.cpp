@@ -125,7 +125,7 @@ std::optional<ClockTie> TwinStream::quicker_tie(const Sighting& sighting) {
         !last || std::chrono::abs(captured_by(*last, sighting.timestamp) - *sighting.captured) > kTieStep;
     if (has_moved && sighting.is_free) ++revision_;
   }
-  run_.twin_is_late = false;
+  run_.twin_is_late = run_.is_late = false;
   // An earlier cue says nothing of whether the timestamps have jumped since.
   const bool is_of_earlier_cue = essence_ == Essence::kData && !twins_;
   if (!twins_tie_ || is_of_earlier_cue || sighting.arrival - twins_tie_said_ > TwinStanding::kWordLife)
@@ -135,6 +135,7 @@ std::optional<ClockTie> TwinStream::quicker_tie(const Sighting& sighting) {
   const Duration twin_later_by = twins.captured - sighting.captured.value_or(sighting.arrival);
   if (std::chrono::abs(twin_later_by) > kMaxDelay) return run_.tie;  // It is of another clock.
   run_.twin_is_late = twin_later_by > rate_.period();
+  run_.is_late = -twin_later_by > rate_.period();
   if (!run_.tie) return twins;
   return ClockTie{sighting.timestamp, std::min(twins.captured, run_.tie->captured),
                   std::abs(twins.drift) < std::abs(sighting.drift) ? twins.drift : sighting.drift};
@@ -145,7 +146,8 @@ TableRights TwinStream::rights() const {
   const bool has_own_packets = twins_ssrc_ && twins_ssrc_ != ssrc_;
   return {.may_ask = run_.leads || (essence_ == Essence::kData && has_same_packets()),
           .may_start = standing_.is_first || (standing_.is_gone && has_own_packets),
-          .first = run_.leads && !has_same_packets() ? run_.term.from : 0};
+          .first = run_.leads && !has_same_packets() ? run_.term.from : 0,
+          .hears_late = run_.is_late && twins_};
 }
 
 Placement TwinStream::place(const Sighting& sighting) {
@@ -181,6 +183,11 @@ void TwinStream::steer_by(const Course* course) {
   const auto knot = course->empty() ? nullptr : lookup(run_.course, course->begin()->first);
   if (run_.leads && (knot == nullptr || *knot != course->begin()->second)) ++revision_;
   run_.course = *course;
+}
+
+bool TwinStream::has_twin() const {
+  const std::scoped_lock lock(mutex_);
+  return !standing_.is_alone;
 }
 
 bool TwinStream::admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) {

@@ -43,6 +43,7 @@ class TwinStream final : public Pairing {
   void forget_time() override { tables_->forget(flow_); }
   Guidance guide(const Sighting& sighting) override;
   void steer_by(const Course* course) override;
+  bool has_twin() const override;
   bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) override;
 
  private:
@@ -58,6 +59,7 @@ class TwinStream final : public Pairing {
     std::optional<Sighting> latest;
     std::optional<ClockTie> tie;
     bool twin_is_late = false;
+    bool is_late = false;
     Course course;
   };
 

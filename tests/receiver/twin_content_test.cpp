@@ -135,6 +135,51 @@ TEST(TwinContent, OfTwoRoutersStillsBothPlayTheSame) {
   }
 }
 
+/// Each replica hears one twin gateway, and each twin receiver one replica. The second gateway loses a packet
+/// of each frame.
+TEST(TwinContent, PartialDataIsNotPlayedBesideTheWhole) {
+  Pair pair(R"(
+    name = "twins"
+    video = { mbps = 1 }
+    network = { delay_ms = 20, protection = "duplicate" }
+    [[venue]]
+    name = "v1"
+    gateway = [{ address = "10.1.1.1:7000" }, { address = "10.1.1.2:7000" }]
+    camera = [{ name = "cam1", rtp = "239.1.1.1:5004", format = "jpeg 640x360", data.rtp = "239.1.1.2:5004" }]
+    [[hub]]
+    name = "london"
+    router = [{ address = "10.2.1.1:7000" }, { address = "10.2.1.2:7000" }, { address = "10.2.1.3:7000" }]
+    desk = { address = "10.2.1.4:7000" }
+    receiver = [{ address = "10.2.2.1:7000" }, { address = "10.2.2.2:7000", twin_of = "receiver" }]
+    [[production]]
+    name = "world"
+    deliver = "london/receiver"
+    [[production.output]]
+    name = "out1"
+    format = "jpeg 640x360"
+    replicas = ["london/r1", "london/r2"]
+    data.rtp = { to = "239.2.1.1:5004", twin = { to = "239.2.1.2:5004" } })");
+  // Media passes only between machines whose addresses end alike, and between the receivers.
+  pair.world.tap = [](const Machine& sender, const Address& from, const Batch& batch) {
+    const bool is_note =
+        sender.config().role == Role::kReceiver && batch.peer.ip_string().starts_with("10.2.2.");
+    const bool is_control = std::ranges::any_of(sender.config().paths,
+                                                [&](const Endpoint& path) { return path.address == from; });
+    return is_control || is_note || from.ip_string().back() == batch.peer.ip_string().back();
+  };
+  const Id data = pair.show->cameras.at(id_of("v1/cam1")).data.value().flow;
+  const FrameNumber first = pair.show->rate.frame_at(pair.world.now()) + 1;
+  for (FrameNumber frame = first; frame < first + 200; ++frame) {
+    pair.world.at(pair.show->rate.capture(frame), [&, frame] {
+      const auto shade = static_cast<std::uint8_t>(frame);
+      dynamic_cast<Venue&>(*pair.machine("v1/g1").node()).deliver(data, frame, Buffer(40, shade));
+      dynamic_cast<Venue&>(*pair.machine("v1/g2").node()).deliver(data, frame, Buffer(24 + 1, shade));
+    });
+  }
+  pair.world.run_for(1s);
+  EXPECT_EQ(pair.watch(Essence::kData, 2s).fresh, 100);
+}
+
 TEST(TwinContent, OneThatIsGainedInABreakSendsNoBlackBesideTheOthersRepeats) {
   Pair pair(show_text(kSound, kSound), show_text(kSound, kSound, false));
   pair.machine(kTwins[1]).kill();

@@ -2,6 +2,8 @@
 // All is in simulated time, with real packets.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <random>
 #include <set>
 
@@ -78,11 +80,13 @@ class FreeVenue {
   Duration growth{};  ///< Of that, with each picture.
   Duration news_delay = 50ms;
   std::array<Way, 2> ways;
+  bool is_traced = false;  ///< Whether to print what each gateway hears, sends and says.
 
   std::vector<Shot> shots;
   /// By kind, the frames under which each serial number has reached the routers. A picture's is its shot's.
   /// Its cue's is twice that, and the second cue's one more.
   std::array<std::map<std::int64_t, std::set<FrameNumber>>, 3> frames;
+  std::map<FrameNumber, std::set<Buffer>> data;  ///< Each version that has reached them.
 
  private:
   inline static const VideoFormat kTiny{Encoding::kRaw, 16, 2};
@@ -99,6 +103,28 @@ class FreeVenue {
   };
 
   static Id flow(Kind kind) { return Id{1U + kind}; }
+
+  template <class... Args>
+  void trace(int index, fmt::format_string<Args...> text, Args&&... args) const {
+    if (is_traced)
+      fmt::print("{} shot {} twin {} {}\n", now.time_since_epoch() / 1ms % 100'000, shots.size() - 1, index,
+                 fmt::format(text, std::forward<Args>(args)...));
+  }
+
+  void trace_tables(int index, const SourceStatus& status, const SourceStatus& before) const {
+    for (const auto& [id, report] : status.streams) {
+      const TableReport& table = report.table;
+      const TwinReport* const old = lookup(before.streams, id);
+      const auto say = [&, kind = static_cast<int>(id) - 1](const char* what, const TableSegment& segment) {
+        trace(index, "{} kind {}: lead {}, first {}, from stamp {}, by arrival {}", what, kind, segment.lead,
+              segment.first, segment.lead + static_cast<std::uint32_t>(segment.from), segment.is_by_arrival);
+      };
+      if (table.change && (old == nullptr || old->table.change != table.change))
+        say("asks for", table.change->segment);
+      if (!table.segments.empty() && (old == nullptr || old->table.edition != table.edition))
+        say("has for", table.segments.back());
+    }
+  }
 
   void shoot() {
     const auto serial = std::ssize(shots);
@@ -149,6 +175,8 @@ class FreeVenue {
     for (auto& packets = packets_.at(index); !packets.empty() && packets.begin()->first <= now;) {
       const auto packet = packets.extract(packets.begin());
       const auto& [kind, datagram] = packet.mapped();
+      trace(index, "hears kind {}, packet {}, stamped {}", int{kind}, load<2>(datagram, 2),
+            load<4>(datagram, 4));
       if (gateway != nullptr)
         gateway->inputs.at(kind)->receive(timebase.mono(packet.key()), timebase, kEncoder, datagram);
     }
@@ -163,6 +191,7 @@ class FreeVenue {
     if (now.time_since_epoch() / 1ms % 7 == 0) {
       SourceStatus status{.said = now, .streams = gateway->streams.reports(now)};
       if (now >= gateway->next_status || status.is_news_after(gateway->said)) {
+        trace_tables(index, status, gateway->said);
         gateway->next_status = now + kTwinStatusRepeat;
         statuses_.at(index).emplace(now, gateway->said = std::move(status));
       }
@@ -185,6 +214,8 @@ class FreeVenue {
 
   void note(int index, Kind kind, const Picture& picture) {
     if (ways.at(index).is_cut_off) return;
+    trace(index, "sends kind {}, packet {}, as frame {}", int{kind}, picture.packets.first, picture.frame);
+    if (kind == kData) data[picture.frame].emplace(picture.bytes.begin(), picture.bytes.end());
     if (kind != kData) frames.at(kind)[load<4>(picture.bytes, 0)].insert(picture.frame);
     for (const Bytes payload : kind == kData ? ancillary::split(picture.bytes) : std::vector<Bytes>{}) {
       for (std::size_t at = 16; at < payload.size(); at += 16)

@@ -1,5 +1,5 @@
 // In any order of arrival, at either twin, a packet gets one frame or none. Seeds draw the faults.
-// TABLE_SEEDS=FIRST-LAST runs others, and prints what the faults cost.
+// TABLE_SEEDS=FIRST-LAST runs others, and prints what the faults cost. One seed alone is traced.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -160,6 +160,7 @@ void search(int gateways, unsigned first, unsigned last) {
   Findings costs;
   for (unsigned seed = first; seed <= last; ++seed) {
     FreeVenue venue(kRates.at(seed % 3), gateways, seed);
+    venue.is_traced = seeds != nullptr && first == last;
     venue.drift = (2 * venue.share() - 1) * 1000e-6;
     venue.cue_every = std::array{1, 1, 1, 7, 60}.at(venue.dice() % 5);
     venue.has_second_stamp = venue.dice() % 4 == 0;
@@ -188,6 +189,13 @@ void search(int gateways, unsigned first, unsigned last) {
 }
 
 TEST(TableSearch, APacketGetsOneFrameOrNoneAtTwins) { search(2, 1, 200); }
+
+/// Each of these once gave a wrong answer. journal/one-table.md has their causes.
+TEST(TableSearch, HardSeeds) {
+  for (const unsigned seed : {1014, 1071, 1502, 1565, 1882, 1979, 2102, 2353, 2512, 2869,
+                              2979, 3186, 3235, 3307, 3415, 3501, 3601, 3603, 3630, 3996})
+    search(2, seed, seed);
+}
 
 TEST(TableSearch, APacketGetsOneFrameOrNoneAtALoneGateway) { search(1, 1, 100); }
 

@@ -1,6 +1,7 @@
 // What a camera's table keeps together, at twin gateways and at a lone one.
 #include <gmock/gmock.h>
 
+#include "media/grain.h"
 #include "rtp/free_venue.h"
 
 namespace framelock::rtp {
@@ -70,6 +71,24 @@ TEST(Table, KeepsTwoTimestampsOfDataInTheirFrameThoughOneTwinHearsThemUnevenly) 
   venue.ways[0].loss.fill(0.1);
   venue.run_for(20s);
   EXPECT_EQ(expect_together(venue, 150), 0);
+}
+
+TEST(Table, OfTwinsTwoVersionsOfDataOnlyOneIsCalledWhole) {
+  FreeVenue venue({}, 2, 3);
+  venue.has_second_stamp = true;
+  venue.run_for(2s);
+  venue.data.clear();
+  venue.ways[0].loss[kData] = 0.2;
+  venue.run_for(10s);
+  venue.ways = {};
+  venue.run_for(1s);
+  int with_two = 0;
+  for (const auto& [frame, versions] : venue.data) {
+    with_two += versions.size() == 2 ? 1 : 0;
+    ASSERT_EQ(
+        std::ranges::count_if(versions, [](const Buffer& data) { return !is_partial_data(data.size()); }), 1);
+  }
+  EXPECT_GT(with_two, 100);
 }
 
 /// A PC's clock ticks 64 times a second.

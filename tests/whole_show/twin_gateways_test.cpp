@@ -38,7 +38,8 @@ struct CameraPort {
 /// number.
 class FreeCameraShow {
  public:
-  explicit FreeCameraShow(const std::string& events = "", int seed = 1, const std::string& more_keys = "")
+  explicit FreeCameraShow(const std::string& events = "", int seed = 1, const std::string& more_keys = "",
+                          Duration camera_starts = 0s)
       : drill(drill::parse_drill(fmt::format(R"(
           seed = {}
           duration_s = 1000
@@ -53,6 +54,7 @@ class FreeCameraShow {
     spdlog::set_level(spdlog::level::off);
     for (const CameraPort& port : ports) port.machine.cameras_off = {kCamera};
     ports[1].extra_delay = 4ms;
+    world.run_for(camera_starts);
     world.after(8ms + kCameraLatency, [this] { shoot(); });
     world.run_for(4s);
     cluster.start_events();
@@ -178,6 +180,12 @@ class FreeCameraShow {
   FrameNumber first_judged_ = 0;
 };
 
+/// A gateway that has the time before its twin leads a camera that is already on. This camera starts when
+/// both have it, so the first leads.
+struct ShowLedByTheFirst : FreeCameraShow {
+  explicit ShowLedByTheFirst(const std::string& events = "") : FreeCameraShow(events, 1, "", 3s) {}
+};
+
 std::string fault(const std::string& what, const std::string& node, double at_s, double for_s) {
   return fmt::format(R"({{ at_s = {:.3f}, for_s = {:.3f}, do = "{}", node = "{}" }},)", at_s, for_s, what,
                      node);
@@ -216,7 +224,7 @@ TEST(TwinGateways, SlipTogetherThroughAnyOneFault) {
 }
 
 TEST(TwinGateways, RepeatOneFrameForEachSlipOfASlowCamera) {
-  FreeCameraShow show(fault("kill", "v1/g1", 20, 10));
+  ShowLedByTheFirst show(fault("kill", "v1/g1", 20, 10));
   show.drift_ppm = 1000;
   show.world.run_for(60s);
   EXPECT_EQ(show.numbered_two_ways(), 0);
@@ -254,7 +262,7 @@ TEST(TwinGateways, AgreeAgainWhenTheCameraRestarts) {
 }
 
 TEST(TwinGateways, FollowAPauseThatTheTimestampsLeaveOut) {
-  FreeCameraShow show;
+  ShowLedByTheFirst show;
   for (const Duration pause : {30ms, 90ms, 190ms, 250ms, 310ms, 500ms}) {
     show.pause = pause;
     show.world.run_for(4s);
@@ -312,7 +320,7 @@ TEST(TwinGateways, ASmallJumpAheadFreezesNoCameraThatIsNearItsHub) {
 TEST(TwinGateways, TheSecondStandsByIfTheyGetDifferentStreams) {
   for (const bool has_stamps : {true, false}) {
     SCOPED_TRACE(has_stamps);
-    FreeCameraShow show(fault("kill", "v1/g1", 10, 100));
+    ShowLedByTheFirst show(fault("kill", "v1/g1", 10, 100));
     has_stamps ? show.ports[1].ssrc_offset = 1 : show.ticks_a_picture = 90;
     show.world.run_for(5s);
     show.judge_from_now();
@@ -322,7 +330,8 @@ TEST(TwinGateways, TheSecondStandsByIfTheyGetDifferentStreams) {
     EXPECT_EQ(show.ports[1].numbers.size(), delivered);
     EXPECT_THAT(show.alarms(1), Contains("twins_disagree"));
 
-    show.world.run_for(1500ms);
+    // Frames that are numbered by arrival wait until the first must have stopped sending.
+    show.world.run_for(has_stamps ? 1500ms : 3000ms);
     show.judge_from_now();
     show.world.run_for(2s);
     EXPECT_EQ(show.seen().repeats, 0);
@@ -332,7 +341,7 @@ TEST(TwinGateways, TheSecondStandsByIfTheyGetDifferentStreams) {
 
 TEST(TwinGateways, KnownBugATakeoverCostsNoFrameThoughTheyGetDifferentStreams) {
   const auto repeats_with = [](std::uint32_t ssrc_offset) {
-    FreeCameraShow show(fault("kill", "v1/g1", 6, 100));
+    ShowLedByTheFirst show(fault("kill", "v1/g1", 6, 100));
     show.ports[1].ssrc_offset = ssrc_offset;
     show.world.run_for(5s);
     show.judge_from_now();
