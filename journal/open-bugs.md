@@ -16,30 +16,22 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | An edit with the upgrade, where no last good file is at hand | None. Founding has nothing to compare the file with |
 | Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
-| A router whose state differs | `Divergence.KnownBug*` |
-| A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
 | A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
 
 | commands and reloads | test |
 | --- | --- |
-| Undated takes | "with no date are refused" in `stale-takes.test.js`, `fresh_take_refused_with_an_old_one` |
-| A press within the lead at a slow rate | `SlowRate.KnownBug*` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
-| Unlike legs | `unlike_twin_legs`, with and without `--settings` |
+| Unlike legs | `unlike_twin_legs --settings` |
 | A level flips during a reload | `sound_flaps_in_a_reload` |
-| A stray encoder | `stray_airs_in_a_pause` |
-| Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
-| The wrong pitch | `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
-| A first cue long behind a marker | `DataIn.WithNoRoom*` shows that it is counted |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
 | The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
 
@@ -51,7 +43,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
-| A wrong key at twins under two faults | `TableSearch.*AtTwins` fails with `TABLE_SEEDS=1014-1014`, and with 1071, 1502 and 1565 |
 | A delay that keeps coming back | `TwinStream.KnownBugADelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
@@ -62,8 +53,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | clocks | test |
 | --- | --- |
-| A show that began on a wrong time | `KnownBug.AShowThatBegan*` |
-| A start behind a queue, and its mirror | `KnownBug.ANodeWithAWrongHostStarts*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
 | A slow lock | `KnownBug.ANodeWithAWrongHostOn*` |
 | A lead of over 500 ms | `Budget.KnownBug*` |
 
@@ -81,7 +70,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |
 
-Where a line of the README names several triggers of one cause, the test has one of them.
+Where a line of the README names several triggers of one cause, the test has one of them. What cannot be helped is a limit, and [its tests are listed apart](wrong-answers.md).
 
 ## Seen before, and not shown by a test
 
