@@ -22,28 +22,19 @@ void TableFloor::raise_to(const TableFloor& other) {
 void AgreedTable::note_heard(const Sighting& sighting, std::uint32_t tie) {
   if (sighting.is_out_of_order) return;
   const ShowTime now = sighting.arrival;
-  // One odd timestamp by itself may be wild, and says nothing of the rest.
-  if (last_heard_ && odd_run_ != 1) note_carried(*last_heard_);
-  // Those that were lost may have kept the old pace, up to a jump back at this one.
-  if (sighting.may_follow_loss && is_heard(now))
-    note_carried(last_tie_ +
-                 static_cast<std::uint32_t>(TickScale::ticks_at(sighting.came - scale_.rate().period())));
+  carried_.note(sighting, tie, is_heard(now), table_.find(sighting.timestamp, now).has_value());
   if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5)
     jump_back_ = {now, sighting.sequence};
-  if (has_passed(carried_, sighting.timestamp - static_cast<std::uint32_t>(scale_.period() / 2)))
-    carried_twice_ = carried_;
   last_heard_ = sighting.timestamp;
   heard_at_ = now;
-  odd_run_ = sighting.captured || !sighting.has_stamps ? 0 : odd_run_ + 1;
-  if (odd_run_ != 1) last_tie_ = tie;
-}
-
-void AgreedTable::note_carried(std::uint32_t timestamp) {
-  if (!has_passed(carried_, timestamp)) carried_ = timestamp;
 }
 
 void AgreedTable::note_used(const Sighting& sighting, FrameNumber frame) {
-  if (!has_passed(reach_.timestamp, sighting.timestamp)) reach_.timestamp = sighting.timestamp;
+  if (frame > reach_.frame || !scale_.has_passed(reach_.timestamp, sighting.timestamp)) {
+    if (reach_.timestamp && !scale_.has_passed(sighting.timestamp, *reach_.timestamp))
+      earlier_reach_ = reach_;
+    reach_.timestamp = sighting.timestamp;
+  }
   reach_.frame = std::max(reach_.frame, frame);
   if (jump_back_ && sighting.waits_since.value_or(sighting.arrival) >= jump_back_->at) jump_back_.reset();
 }
@@ -57,18 +48,13 @@ std::optional<std::uint16_t> AgreedTable::went_back_at(ShowTime now) const {
 
 bool AgreedTable::may_be_taken(const Sighting& sighting, const FrameTable::Entry& entry) const {
   const std::uint32_t period_begins = sighting.timestamp - static_cast<std::uint32_t>(entry.ticks_in);
-  if (sighting.is_out_of_order) return has_passed(carried_twice_, period_begins);
-  return has_passed(carried_, period_begins) || has_passed(reach_.timestamp, period_begins);
-}
-
-bool AgreedTable::has_passed(std::optional<std::uint32_t> furthest, std::uint32_t timestamp) const {
-  if (!furthest) return false;
-  const std::int64_t behind = static_cast<std::int32_t>(*furthest - timestamp);
-  return behind >= 0 && behind <= 2 * scale_.same_clock_ticks();
+  return carried_.may_clash(sighting, period_begins) ||
+         (!sighting.is_out_of_order && scale_.has_passed(reach_.timestamp, period_begins));
 }
 
 bool AgreedTable::has_either_passed(std::uint32_t timestamp) const {
-  return has_passed(reach_.timestamp, timestamp) || has_passed(twins_reach_.timestamp, timestamp);
+  return scale_.has_passed(reach_.timestamp, timestamp) ||
+         scale_.has_passed(twins_reach_.timestamp, timestamp);
 }
 
 FrameNumber AgreedTable::last_in_use() const {
@@ -92,6 +78,7 @@ TableFloor AgreedTable::floor(std::uint32_t lead) const {
     floor.from = std::max(floor.from, ticks + 1);
     return true;
   };
+  if (earlier_reach_.timestamp) raise_past(*earlier_reach_.timestamp, earlier_reach_.frame);
   if (!reach_.timestamp || raise_past(*reach_.timestamp, reach_.frame)) return floor;
   // The stream has gone on to another clock since, and may have used all that the table had of this one.
   const std::vector<TableSegment>& segments = table_.segments();
@@ -119,11 +106,12 @@ void AgreedTable::publish(const std::optional<TableSegment>& segment, bool reuse
 /// The table has followed the jump back at that sequence number. There may have been another since.
 void AgreedTable::reuse_timestamps(std::optional<std::uint16_t> sequence) {
   reach_.timestamp.reset();
+  earlier_reach_ = {};
   if (!jump_back_) return;
   given_up_until_ = std::max(given_up_until_, jump_back_->at);
   if (jump_back_->sequence != sequence) return;
   jump_back_.reset();
-  carried_ = carried_twice_ = std::nullopt;
+  carried_.forget();
 }
 
 bool AgreedTable::may_have_aired(const Sighting& sighting) const {

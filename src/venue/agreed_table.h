@@ -1,6 +1,7 @@
 // One gateway's copy of a stream's table, and what it must not do until its twin has the same.
 #pragma once
 
+#include "venue/carried_stamps.h"
 #include "venue/frame_table.h"
 #include "venue/pairing.h"
 
@@ -22,6 +23,7 @@ class AgreedTable {
   explicit AgreedTable(TickScale scale) : scale_(scale), table_(scale) {}
 
   const FrameTable& table() const { return table_; }
+  FrameNumber last_used() const { return reach_.frame; }
   ShowTime edition() const { return edition_; }
   const std::optional<TableChange>& change() const { return change_; }
   /// It changes whenever the twin must hear at once.
@@ -67,9 +69,7 @@ class AgreedTable {
     std::uint16_t sequence = 0;
   };
 
-  void note_carried(std::uint32_t timestamp);
   void reuse_timestamps(std::optional<std::uint16_t> sequence);
-  bool has_passed(std::optional<std::uint32_t> furthest, std::uint32_t timestamp) const;
 
   TickScale scale_;
   FrameTable table_;
@@ -77,14 +77,11 @@ class AgreedTable {
   std::optional<TableChange> change_;
   std::uint32_t revision_ = 0;
   TableReach reach_;
+  TableReach earlier_reach_;  ///< On the clock that the stream has left.
   TableReach twins_reach_;
   std::optional<std::uint32_t> last_heard_;
   ShowTime heard_at_;
-  int odd_run_ = 0;  ///< Of the timestamps up to that, which were not believed.
-  std::uint32_t last_tie_ = 0;
-  /// The furthest timestamp that the stream may have had before the last one heard.
-  std::optional<std::uint32_t> carried_;
-  std::optional<std::uint32_t> carried_twice_;  ///< What that was when the stream was last behind it.
+  CarriedStamps carried_{scale_};
   bool reuses_timestamps_ = false;
   std::optional<JumpBack> jump_back_;
   ShowTime given_up_until_;

@@ -38,12 +38,20 @@ double TickScale::periods_between(std::uint32_t from, std::uint32_t to) const {
 
 std::int64_t TickScale::same_clock_ticks() const { return ticks_in(kMaxDelay + 2 * rate_.period()); }
 
+bool TickScale::has_passed(std::optional<std::uint32_t> furthest, std::uint32_t timestamp) const {
+  if (!furthest) return false;
+  const std::int64_t behind = static_cast<std::int32_t>(*furthest - timestamp);
+  return behind >= 0 && behind <= 2 * same_clock_ticks();
+}
+
 std::optional<FrameTable::Entry> FrameTable::find(std::uint32_t timestamp, ShowTime now) const {
   FrameNumber end = kForever;
   for (auto segment = segments_.rbegin(); segment != segments_.rend(); end = segment++->first) {
     const std::int64_t ticks = TickScale::unwrap(timestamp, segment->lead, now);
-    if (ticks < segment->from || std::abs(ticks - TickScale::ticks_at(now)) > scale_.same_clock_ticks())
-      continue;
+    const std::int64_t distance = std::abs(ticks - TickScale::ticks_at(now));
+    if (ticks < segment->from || distance > 2 * scale_.same_clock_ticks()) continue;
+    // The twin may have found it here a moment earlier or later, so no other segment may have it.
+    if (distance > scale_.same_clock_ticks()) break;
     const FrameNumber own = scale_.frame_of(ticks);
     const FrameNumber frame = std::max(own, segment->first);
     if (frame >= end || segment->is_by_arrival) break;

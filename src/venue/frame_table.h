@@ -23,6 +23,8 @@ class TickScale {
   double periods_between(std::uint32_t from, std::uint32_t to) const;
   /// Timestamps that are further than this from the present are taken to be of another clock.
   std::int64_t same_clock_ticks() const;
+  /// Whether `furthest` is that timestamp, or a later one of the same clock.
+  bool has_passed(std::optional<std::uint32_t> furthest, std::uint32_t timestamp) const;
 
  private:
   Rate rate_;

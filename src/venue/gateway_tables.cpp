@@ -73,6 +73,7 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
   stream.tie = tie ? TableFit::tie_of(tie->timestamp, tie->captured) : tie_by_arrival(sighting);
   if (!standing_.has_news(now) || twin_decides_alone_ || (!rights.may_ask && !standing_.knows_twin(now)))
     return {Fate::kWaits};
+  if (stream.may_have_answered && now < first_heard_ + TwinStanding::kWordLife) return {Fate::kWaits};
 
   if (is_odd) return look_up(stream, sighting);
   if (stream.essence == Essence::kPicture) find_fill(stream, now);
@@ -86,10 +87,6 @@ void GatewayTables::steer(Stream& stream, const Sighting& sighting) {
   const std::uint32_t tie = *stream.tie;
   if (const Stream* const picture = picture_of(stream, now))
     return steer_to_picture(stream, *picture, sighting);
-  // A key lays no table of its own while its fill's first is on its way.
-  if (const Stream* const fill = lookup(streams_, stream.picture);
-      fill && stream.essence == Essence::kPicture && fill->agreed.is_heard(now) && fill->agreed.change())
-    return;
   const TableSegment* const last =
       silence(stream, now) <= kTableLife ? stream.agreed.table().last() : nullptr;
   if (!sighting.has_stamps) {
@@ -194,7 +191,7 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
   const bool stands_still =
       sighting.timestamp == stream.earlier_timestamp && sighting.timestamp == stream.latest->timestamp;
   const bool may_have_aired = !standing_.is_alone && !stands_still && unused < segment.from &&
-                              unused >= segment.from - scale_.same_clock_ticks();
+                              unused >= segment.from - 2 * scale_.same_clock_ticks();
   if (!is_own(segment)) return {.fate = Fate::kTwins, .is_by_arrival = true};
   if (stream.agreed.change() || may_have_aired || (sighting.is_out_of_order && !sighting.reorders))
     return {Fate::kUntimed};
@@ -211,10 +208,11 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
   });
   if (same != numbered.end() && !stands_still) frame = same->frame;
   const bool is_picture = stream.essence == Essence::kPicture && !sighting.reorders;
+  const auto is_other_picture = [&](const Numbered& each) {
+    return each.is_picture && each.frame == frame && each.timestamp != sighting.timestamp;
+  };
   const bool is_taken =
-      is_picture && std::ranges::any_of(numbered, [&](const Numbered& each) {
-        return each.is_picture && each.frame == frame && each.timestamp != sighting.timestamp;
-      });
+      is_picture && (frame <= stream.agreed.last_used() || std::ranges::any_of(numbered, is_other_picture));
   numbered.push_front({sighting.timestamp, frame, is_picture && !is_taken});
   if (frame < segment.first || is_taken) return {Fate::kSpare, frame};
   stream.agreed.note_used(sighting, frame);

@@ -87,6 +87,8 @@ class GatewayTables {
     std::optional<ShowTime> out_since;
     std::optional<ShowTime> apart_since;  ///< Of a key, from its fill.
     TableRights rights;
+    /// The twin asked for a change before this gateway's restart, and may yet get an answer from then.
+    bool may_have_answered = false;
     /// The timestamps that it, or a stream that follows it, has lately numbered by arrival.
     boost::circular_buffer<Numbered> by_arrival{64};
     std::optional<std::uint32_t> last_lead;
@@ -125,8 +127,9 @@ class GatewayTables {
   const TickScale scale_;
   mutable std::mutex mutex_;
   TwinStanding standing_;
-  ShowTime in_touch_since_;     ///< With the routers.
-  bool decides_alone_ = false;  ///< As in TableReport.
+  ShowTime in_touch_since_;                 ///< With the routers.
+  ShowTime first_heard_ = ShowTime::max();  ///< From them.
+  bool decides_alone_ = false;              ///< As in TableReport.
   ShowTime alone_since_;
   bool twin_decides_alone_ = false;
   std::uint32_t revision_ = 0;

@@ -145,12 +145,14 @@ void GatewayTables::set_place(bool is_alone, bool is_first) {
 void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinReport>& twins) {
   const std::scoped_lock lock(mutex_);
   const ShowTime now = std::max(standing.heard, standing.routers_said);
+  first_heard_ = std::min(first_heard_, now);
   if (!standing_.has_news(now)) in_touch_since_ = now;
-  // It may answer after a restart, and will not know what it had sent.
-  if (standing.is_gone && !standing_.is_gone) {
-    for (auto& [flow, stream] : streams_) {
-      if (stream.agreed.change()) stream.agreed.give_up_waiting(now);
-    }
+  // The twin may have sent what waits here: under editions that this gateway has missed, or under an answer
+  // that it forgets as it restarts.
+  const bool has_just_gone = standing.is_gone && !standing_.is_gone;
+  const bool is_back = now > first_heard_ && !standing_.has_news(now);
+  for (auto& [flow, stream] : streams_) {
+    if (is_back || (has_just_gone && stream.agreed.change())) stream.agreed.give_up_waiting(now);
   }
   standing_ = standing;
   const bool decides_alone = standing.is_gone && now - standing.twin_said >= TwinStanding::kNewsLife;
@@ -172,6 +174,9 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
         stream.essence == Essence::kPicture && stream.picture == Id{} && !(fill->latest && stream.latest))
       stream.picture = fill->flow;
     const auto& change = report->table.change;
+    stream.may_have_answered =
+        change && change->asked < first_heard_ && standing.twin_said < first_heard_ + kTimeToStop;
+    if (stream.may_have_answered) continue;
     if (change && !standing.is_gone && !twin_decides_alone_ && change->edition == stream.agreed.edition())
       asked[change->asker].emplace_back(&stream, *change);
   }

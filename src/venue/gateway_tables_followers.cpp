@@ -44,8 +44,12 @@ void GatewayTables::steer_to_picture(Stream& follower, const Stream& picture, co
 /// Null unless it is on the clock of pictures that either twin is getting.
 const GatewayTables::Stream* GatewayTables::picture_of(const Stream& follower, ShowTime now) const {
   const Stream* const picture = lookup(streams_, follower.picture);
-  if (picture == nullptr || silence(*picture, now) > kMaxDelay) return nullptr;
-  if (follower.essence == Essence::kPicture) return picture;
+  if (picture == nullptr) return nullptr;
+  const bool is_in_use = silence(*picture, now) <= kMaxDelay;
+  // A key waits with a fill that has no frames for now, or the two would lay tables of their own.
+  if (follower.essence == Essence::kPicture)
+    return is_in_use || picture->agreed.is_heard(now) ? picture : nullptr;
+  if (!is_in_use) return nullptr;
   const TableSegment& last = *picture->agreed.table().last();
   if (last.is_by_arrival) return has_same_end(follower, *picture) ? picture : nullptr;
   return follower.tie && is_near(last, *follower.tie + follower.picture_lead) ? picture : nullptr;

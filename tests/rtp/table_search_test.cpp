@@ -192,8 +192,10 @@ TEST(TableSearch, APacketGetsOneFrameOrNoneAtTwins) { search(2, 1, 200); }
 
 /// Each of these once gave a wrong answer. journal/one-table.md has their causes.
 TEST(TableSearch, HardSeeds) {
-  for (const unsigned seed : {1014, 1071, 1502, 1565, 1882, 1979, 2102, 2353, 2512, 2869,
-                              2979, 3186, 3235, 3307, 3415, 3501, 3601, 3603, 3630, 3996})
+  for (const unsigned seed :
+       {1014,  1071,  1502,  1565,  1882,  1979,  2102,  2353,  2512,  2869,  2979,  3186,  3235,  3307,
+        3415,  3501,  3601,  3603,  3630,  3996,  10028, 10965, 11403, 11431, 11774, 11897, 11900, 11968,
+        12339, 12414, 12512, 13650, 14083, 14178, 14884, 14888, 23390, 24767, 30726, 33794, 38001})
     search(2, seed, seed);
 }
 

@@ -115,6 +115,19 @@ TEST(Table, AirsNothingTwiceWhileTheDelayToBothTwinsGrows) {
   }
 }
 
+TEST(Table, OneWildTimestampCostsTwinsAtMostOneMorePicture) {
+  for (const Duration wrong : {15ms, 30ms, 100ms, 1000ms, 60'000ms, -30ms, -1000ms, -60'000ms}) {
+    FreeVenue venue({}, 2, 6);
+    venue.run_for(3s);
+    venue.jump(wrong);
+    venue.run_for(20ms);
+    venue.jump(-wrong);
+    venue.run_for(3s);
+    const auto& pictures = venue.frames[kFill];
+    EXPECT_GE(std::distance(pictures.lower_bound(100), pictures.lower_bound(290)), 190 - 2) << to_ms(wrong);
+  }
+}
+
 TEST(Table, AirsNothingTwiceBehindABacklog) {
   FreeVenue venue({}, 2, 5);
   venue.late = 600ms;

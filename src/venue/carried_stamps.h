@@ -1,0 +1,45 @@
+// The timestamps that a stream of pictures may have had, and that a twin gateway may therefore have sent.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "venue/frame_table.h"
+#include "venue/pairing.h"
+
+namespace framelock {
+
+/// Once timestamps have gone back, two pictures can fall in one period. It then belongs to the earlier, even
+/// if this gateway dropped or lost that.
+///
+/// A **leap** is a step that is far longer than the stream's others. Its timestamp may be wild, and must not
+/// shut out the pictures after it. Both twins see the same steps, however late they hear them, so neither
+/// sends that picture and neither need count it.
+class CarriedStamps {
+ public:
+  explicit CarriedStamps(TickScale scale) : scale_(scale) {}
+
+  /// For each picture that comes in order. `tie` is as in TableFit. `is_in_table` says that it has a frame.
+  void note(const Sighting& sighting, std::uint32_t tie, bool was_heard_lately, bool is_in_table);
+  /// Whether that picture is a leap, or an earlier one may be stamped `period_begins` or later.
+  bool may_clash(const Sighting& sighting, std::uint32_t period_begins) const;
+  /// Both twins have seen the last jump back, and have changed the table for it.
+  void forget() { furthest_ = furthest_at_overlap_ = std::nullopt; }
+
+ private:
+  void count(std::uint32_t timestamp);
+  /// The periods by which the step is longer than the stream's usual longest.
+  double note_step(double periods);
+  std::uint32_t ticks_in(double periods) const {
+    return static_cast<std::uint32_t>(periods * scale_.period());
+  }
+
+  TickScale scale_;
+  std::optional<std::uint32_t> last_;
+  std::uint32_t last_tie_ = 0;
+  double last_excess_ = 0;  ///< Of the step to `last_`, as `note_step` gave it.
+  boost::circular_buffer<double> steps_ = boost::circular_buffer<double>(64, 1.0);
+  std::optional<std::uint32_t> furthest_;             ///< Before `last_`.
+  std::optional<std::uint32_t> furthest_at_overlap_;  ///< What that was when the stream was last behind it.
+};
+
+}  // namespace framelock
