@@ -59,7 +59,7 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
     feeds_.clear();  // All that they have learnt is dated in the old time.
     last_frame_ = used_until_ = 0;
     used_.clear();
-    if (timebase_.locked) pairing_->forget_time();
+    if (timebase_.lock != 0) pairing_->forget_time();
   }
   timebase_ = timebase;
   if (!is_named(leg == 0 ? setting_.sender : setting_.second_leg.value().sender, from)) {

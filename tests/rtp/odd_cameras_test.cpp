@@ -116,6 +116,20 @@ TEST(Senders, AnotherMachineStaysBarredAfterARestartHoweverLongTheCameraIsAway) 
   }
 }
 
+TEST(Stamps, AFreeCameraAirsAgainAfterTheGatewayHasLetGoOfATimeThatWasAhead) {
+  Venue venue(kRaw, Timing::kArrival);
+  const auto play = [&](FrameNumber first) {
+    venue.pictures.clear();
+    for (FrameNumber frame = first; frame < first + 50; ++frame) venue.receive(frame, frame_of(kRaw, frame));
+  };
+  play(kToday + 30'000);
+  venue.timebase.locked = false;
+  play(kToday + 30'050);
+  venue.timebase = {.locked = true, .lock = 2, .mono_origin = MonoTime(10min)};
+  play(kToday + 100);
+  EXPECT_EQ(missing(venue, kToday + 120, kToday + 150), 0);
+}
+
 TEST(Senders, AStartAfterHoursOffIsNoRestart) {
   const Scratch scratch;
   const std::filesystem::path file = scratch.path() / "holders";
