@@ -22,7 +22,10 @@ void TableFloor::raise_to(const TableFloor& other) {
 void AgreedTable::note_heard(const Sighting& sighting, std::uint32_t tie) {
   if (sighting.is_out_of_order) return;
   const ShowTime now = sighting.arrival;
-  carried_.note(sighting, tie, is_heard(now), table_.find(sighting.timestamp, now).has_value());
+  if (!is_heard(now) && twins_reach_.timestamp &&
+      now - scale_.rate().capture(twins_reach_.frame) <= kMaxDelay)
+    carried_.count(*twins_reach_.timestamp);
+  carried_.note(sighting, tie, is_heard(now));
   if (last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) < -0.5)
     jump_back_ = {now, sighting.sequence};
   last_heard_ = sighting.timestamp;

@@ -4,8 +4,6 @@
 #include <array>
 #include <cmath>
 
-#include "venue/table_fit.h"
-
 namespace framelock {
 namespace {
 
@@ -16,21 +14,15 @@ constexpr double kSurelyLeap = 1.25;
 
 }  // namespace
 
-void CarriedStamps::note(const Sighting& sighting, std::uint32_t tie, bool was_heard_lately,
-                         bool is_in_table) {
+void CarriedStamps::note(const Sighting& sighting, std::uint32_t tie, bool was_heard_lately) {
   const std::uint32_t timestamp = sighting.timestamp;
   if (last_ && last_excess_ <= kSurelyLeap) count(*last_);
   // Those that were lost may have kept the old pace, up to a jump back at this one.
   if (last_ && sighting.may_follow_loss && was_heard_lately) {
     const std::uint32_t due = last_tie_ + static_cast<std::uint32_t>(TickScale::ticks_at(sighting.came));
     const double lost = scale_.periods_between(*last_, due) - 1;
-    count(*last_ + ticks_in(std::max({lost, std::round(lost), 0.0})));
+    count(*last_ + ticks_in(std::max({lost, std::round(lost), 1.0})));
   }
-  // It is back from another clock, for which the twin may have laid a segment unasked.
-  const bool is_on_same_clock =
-      !furthest_ || scale_.has_passed(furthest_, timestamp) || scale_.has_passed(timestamp, *furthest_);
-  if (!is_on_same_clock && is_in_table && was_heard_lately && last_excess_ <= kSurelyLeap)
-    furthest_ = timestamp + ticks_in(2 * TableFit::kStepPeriods - 1);
   if (scale_.has_passed(furthest_, timestamp - ticks_in(0.5))) furthest_at_overlap_ = furthest_;
 
   last_excess_ =

@@ -18,15 +18,16 @@ class CarriedStamps {
  public:
   explicit CarriedStamps(TickScale scale) : scale_(scale) {}
 
-  /// For each picture that comes in order. `tie` is as in TableFit. `is_in_table` says that it has a frame.
-  void note(const Sighting& sighting, std::uint32_t tie, bool was_heard_lately, bool is_in_table);
+  /// For each picture that comes in order. `tie` is as in TableFit.
+  void note(const Sighting& sighting, std::uint32_t tie, bool was_heard_lately);
+  /// The stream has had that timestamp.
+  void count(std::uint32_t timestamp);
   /// Whether that picture is a leap, or an earlier one may be stamped `period_begins` or later.
   bool may_clash(const Sighting& sighting, std::uint32_t period_begins) const;
   /// Both twins have seen the last jump back, and have changed the table for it.
   void forget() { furthest_ = furthest_at_overlap_ = std::nullopt; }
 
  private:
-  void count(std::uint32_t timestamp);
   /// The periods by which the step is longer than the stream's usual longest.
   double note_step(double periods);
   std::uint32_t ticks_in(double periods) const {

@@ -39,12 +39,13 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
   const std::int64_t oldest = TickScale::ticks_at(now) - scale_.same_clock_ticks();
   TableFloor floor{std::max(rights.first, is_urgent ? scale_.frame_of(oldest) : rate.frame_at(now + kNotice)),
                    oldest};
-  bool is_new_clock = true;
+  bool is_unused = true;
   for (const auto& [member, own_lead] : group) {
     floor.raise_to(member->agreed.floor(own_lead));
     // The twin uses a table for a little longer than this gateway may know.
-    is_new_clock = is_new_clock && (silence(*member, now) > kTableLife + 2 * kNotice ||
-                                    !member->agreed.table().knows_clock(own_lead));
+    const Duration life =
+        member->agreed.table().knows_clock(own_lead) ? kTableLife + 2 * kNotice : TwinStanding::kWordLife;
+    is_unused = is_unused && silence(*member, now) > life;
   }
   TableChange change{.asker = asker.flow, .asked = now};
   if (is_urgent) {
@@ -70,7 +71,7 @@ void GatewayTables::ask(Stream& asker, const Sighting& sighting, std::uint32_t l
     changes.emplace_back(member, change);
     member->out_since.reset();
   }
-  if (standing_.is_alone || (is_new_clock && rights.may_start && standing_.knows_twin(now)))
+  if (standing_.is_alone || (is_unused && rights.may_start && standing_.knows_twin(now)))
     return make(changes, now);
   for (const auto& [member, own] : changes) member->agreed.ask(own);
   decide_alone_if_due(asker, now);
