@@ -34,6 +34,7 @@ The last column names what a later entry has replaced.
 | --- | --- | --- |
 | [twin-gateways](twin-gateways.md) | Two senders of one code, and how they number a free camera alike with no link between them. | Who decides, by [twin-gateways-lead](twin-gateways-lead.md). |
 | [twin-gateways-lead](twin-gateways-lead.md) | One gateway leads each stream, and times it by the quicker arrival. | Its cadence, by [one-table](one-table.md). |
+| [wrong-answers](wrong-answers.md) | The fate of each known issue that lost data or was wrong, outside the agreed show. | |
 | [one-table](one-table.md) | A packet gets one frame or none, at either twin, and what a gateway cannot know. | |
 | [twins-keep-apart](twins-keep-apart.md) | How twins that measure differently send each slice once. | |
 | [twin-receivers](twin-receivers.md) | Who gives two legs their sequence numbers, and when silence is safer than a repeat. | When a twin may repeat, by [twin-receivers-proof](twin-receivers-proof.md). |
@@ -90,6 +91,7 @@ The last column names what a later entry has replaced.
 | time, links and set-up | | replaced |
 | --- | --- | --- |
 | [clock](clock.md) | Three ways to read a path, what it takes to lock, who follows whom, and chrony beside it. | |
+| [a-restart-recalls-its-time](a-restart-recalls-its-time.md) | How a restart behind a queue ends on the right time, and the two cases that no rule can tell apart. | |
 | [links](links.md) | Freshness with no handshake state, and what idle links cost. | |
 | [receiver-keys](receiver-keys.md) | What one stolen receiver could do, and a key for each. | |
 | [a-node-and-its-files](a-node-and-its-files.md) | How a node finds its version and its own settings, and how a show is founded. It replaced [last-good-file](last-good-file.md). | |

@@ -88,12 +88,12 @@ bool is_leased_with(const Grain& joined, std::uint32_t salt) {
 }
 
 std::uint32_t content_of(const Grain& joined) {
-  constexpr int kCountBits = std::bit_width(kMaxLayers);
+  constexpr int kRankBits = std::bit_width(kMaxLayers) + 1;
   const LayerList list = list_of(joined);
   const auto layers =
       std::ranges::count_if(list.layers, [](const LayerEntry& layer) { return layer.bytes > 0; });
-  return static_cast<std::uint32_t>(layers) << (32 - kCountBits) |
-         XXH32(&list, sizeof list, 0) >> kCountBits | 1U;
+  const auto rank = static_cast<std::uint32_t>(2 * layers + (is_partial_data(list.layers[0].bytes) ? 0 : 1));
+  return rank << (32 - kRankBits) | XXH32(&list, sizeof list, 0) >> kRankBits | 1U;
 }
 
 std::uint32_t settings_named_by(const Grain& joined) { return list_of(joined).settings; }

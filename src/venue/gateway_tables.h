@@ -16,6 +16,8 @@ struct TableRights {
   /// Its twin cannot be starting a table for the same new clock.
   bool may_start = true;
   FrameNumber first = 0;  ///< Frames before this are left to the last lead.
+  /// The twin hears the stream sooner, so a timestamp that has leapt ahead may seem to be on time here.
+  bool hears_late = false;
 };
 
 /// Gives each packet its frame, and changes a table that no longer suits its stream. Streams on one clock get
@@ -53,6 +55,19 @@ class GatewayTables {
   void add_to(std::map<Id, TwinReport>& reports) const;
 
  private:
+  /// Data that is timed this near to its camera's pictures is on their clock. Lateness of up to this much may
+  /// be a delay that will pass.
+  static constexpr Duration kNear = 200ms;
+  /// A follower that comes this many periods before its frame needs its picture's word, in case both have
+  /// jumped.
+  static constexpr double kEarlyPeriods = 1.5;
+
+  struct Numbered {
+    std::uint32_t timestamp = 0;
+    FrameNumber frame = 0;
+    bool is_picture =
+        false;  ///< It has aired as one, so no picture with another timestamp may have that frame.
+  };
   struct Stream {
     Stream(Id stream_flow, TickScale scale, Essence stream_essence)
         : flow(stream_flow), essence(stream_essence), agreed(scale), fit(scale, stream_essence) {}
@@ -72,8 +87,10 @@ class GatewayTables {
     std::optional<ShowTime> out_since;
     std::optional<ShowTime> apart_since;  ///< Of a key, from its fill.
     TableRights rights;
+    /// The twin asked for a change before this gateway's restart, and may yet get an answer from then.
+    bool may_have_answered = false;
     /// The timestamps that it, or a stream that follows it, has lately numbered by arrival.
-    boost::circular_buffer<std::pair<std::uint32_t, FrameNumber>> by_arrival{16};
+    boost::circular_buffer<Numbered> by_arrival{64};
     std::optional<std::uint32_t> last_lead;
   };
   /// A stream that is to get a segment, with that segment's lead.
@@ -110,8 +127,9 @@ class GatewayTables {
   const TickScale scale_;
   mutable std::mutex mutex_;
   TwinStanding standing_;
-  ShowTime in_touch_since_;     ///< With the routers.
-  bool decides_alone_ = false;  ///< As in TableReport.
+  ShowTime in_touch_since_;                 ///< With the routers.
+  ShowTime first_heard_ = ShowTime::max();  ///< From them.
+  bool decides_alone_ = false;              ///< As in TableReport.
   ShowTime alone_since_;
   bool twin_decides_alone_ = false;
   std::uint32_t revision_ = 0;

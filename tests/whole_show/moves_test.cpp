@@ -333,7 +333,7 @@ TEST_F(Moves, OutlastAPowerCutAfterWhichOnlyTwoOfTheNewRoutersStart) {
 TEST_F(Moves, AreRefusedIfTheFileAlsoRemovesTwoOfTheRoutersThatHaveSeats) {
   ShowFile file = studio.cluster.engineer().approve(*studio.desk().version(), on(kOthers), Insistence::kAsk);
   file.pins.workers.erase(id_of("a/r1"));
-  EXPECT_THAT(seats_lost_by(file, studio.desk().show()), IsEmpty());
+  EXPECT_THAT(seats_lost_by(file.pins, file.approval, studio.desk().show()), IsEmpty());
   file.pins.workers.erase(id_of("a/r3"));
   studio.cluster.engineer().sign(file);
   auto answer = std::make_shared<std::optional<ApplyAnswer>>();
