@@ -69,7 +69,7 @@ class Progress {
 
 UdpSocket open_leg(const rtp::HandOffLeg& leg, const Address& listen) {
   const Address& to = leg.first_stream.value();
-  return rtp::open_input({.listen = to, .interface = is_multicast(to) ? rtp::interface_with(listen) : ""});
+  return rtp::open_input({.listen = to, .interface = is_multicast(to) ? interface_with(listen) : ""});
 }
 
 /// Twins send the same, so either will do, unless it is dead.

@@ -128,6 +128,7 @@ void Clock::hear(const NodeConfig& peer, Session session, Path path, const Excha
   if (exchange.peer_sent < source->reported) return;
   source->report = report;
   source->reported = exchange.peer_sent;
+  source->host_rate.note(exchange.peer_sent, report.host);
   if (source->heard < exchange.received - kSourceLife) source->heard_since = exchange.received;
   source->heard = exchange.received;
 }
@@ -182,7 +183,7 @@ std::optional<Opinion> Clock::opinion(MonoTime now, Id peer, const OnAir& said) 
 }
 
 Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
-  Survey found{.own_host = {.offset = to_seconds(host - timebase_.show(now))}};
+  Survey found{.own_host = {.offset = to_seconds(host - timebase_.show(now)), .skew = host_rate_.skew()}};
   if (self().timekeeper) found.hosts.push_back(found.own_host);
   for (const auto& [id, source] : sources_) {
     if (now - source.heard > kSourceLife) continue;
@@ -194,7 +195,8 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
     };
     const NodeConfig& peer = show_->nodes.at(id);
     const bool timekeeper = peer.timekeeper;
-    if (timekeeper) add({.time = source.report.host}, found.hosts, found.hosts_to_come);
+    if (timekeeper)
+      add({.time = source.report.host, .skew = source.host_rate.skew()}, found.hosts, found.hosts_to_come);
     found.hears_another_hub |= timekeeper && peer.site != self().site;
     if (!timekeeper && !is_settled() && peer.role == Role::kRouter && peer.site == self().site) {
       if (const auto heeded = opinion(now, id, {.time = source.report.host}))
@@ -302,6 +304,7 @@ std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& su
 
 void Clock::update(MonoTime now, ShowTime host) {
   if (!changed_at_) changed_at_ = now;
+  host_rate_.note(now, host);
   if (!timebase_.locked) {
     timebase_ = {.lock = timebase_.lock, .mono_origin = now, .show_origin = host};
     blame_queues(now);

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "clock/host_rate.h"
 #include "clock/opinion.h"
 #include "clock/peer_clock.h"
 #include "show/show.h"
@@ -62,6 +63,7 @@ class Clock {
     MonoTime reported;  ///< On the peer's clock.
     MonoTime heard = MonoTime::min();
     MonoTime heard_since;  ///< With no silence as long as a source's life.
+    HostRate host_rate;
   };
   struct Survey {
     std::vector<Opinion> timekeepers;  ///< Those on air.
@@ -105,6 +107,7 @@ class Clock {
 
   Timebase timebase_;
   ClockState state_;
+  HostRate host_rate_;
   double steady_skew_ = 0;
   ShowTime locked_since_;
   bool confirmed_ = false;              ///< As in OnAir.

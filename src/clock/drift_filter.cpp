@@ -6,8 +6,8 @@
 namespace framelock {
 namespace {
 
-/// The variance that the drift gains in a second. Far more than a crystal's, since a host's time daemon
-/// steers the monotonic clock too.
+/// The variance that the drift gains in a second. Far more than a crystal's, since a virtual machine's
+/// may be steered by its host, or move to another.
 constexpr double kWander = squared(0.5e-6);
 constexpr double kSurprisingDeviations = 4;
 constexpr double kSteeredDrift = 10e-6;
@@ -49,7 +49,7 @@ bool DriftFilter::measure(double time, double offset, double variance, double wo
   covariance_ *= variance / total;
   offset_variance_ *= variance / total;
 
-  // Two hosts that both run a time daemon hardly drift. Until the measurements can tell whether these two do,
+  // Two crystals of one make often hardly drift. Until the measurements can tell whether these two do,
   // the estimate is weighed by the odds, from an even start.
   const double if_free = density(drift_, drift_variance_ + squared(kUnknownDrift));
   const double if_steered = density(drift_, drift_variance_ + squared(kSteeredDrift));

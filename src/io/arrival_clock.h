@@ -7,13 +7,15 @@
 namespace framelock {
 
 /// Tells how long a socket's packets have waited. The kernel stamps them by the wall clock, which may step
-/// while they wait. Nothing but a step changes how far that is ahead of the monotonic clock.
+/// while they wait. Nothing but a step changes how far that is ahead of the monotonic clock. A slew
+/// changes the rate of both, so the answer is by the crystal.
 class ArrivalClock {
  public:
-  /// The two clocks, at one moment.
+  /// The clocks, at one moment.
   struct Reading {
     Duration monotonic{};
     Duration wall_ahead{};
+    Duration crystal = monotonic;
   };
 
   /// Every later packet arrives after this moment.
@@ -22,15 +24,17 @@ class ArrivalClock {
   /// After a step, a stamp may be from before it or after. The right reading is the later that is not to
   /// come.
   Duration age(Duration stamp, const Reading& now) const {
-    Duration age = now.monotonic - empty_.monotonic;
+    const Duration span = now.monotonic - empty_.monotonic;
+    Duration age = span;
     for (const Duration wall_ahead : {now.wall_ahead, empty_.wall_ahead}) {
       const Duration waited = now.monotonic + wall_ahead - stamp;
       if (waited > -kReadingError) age = std::min(age, waited);
     }
-    return std::max(age, 0ns);
+    if (age <= 0ns) return 0ns;
+    return age + scaled(now.crystal - empty_.crystal - span, to_seconds(age) / to_seconds(span));
   }
 
-  /// How far apart the two halves of a reading may be taken.
+  /// How far apart the parts of a reading may be taken.
   static constexpr Duration kReadingError = 50us;
 
  private:

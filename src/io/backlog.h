@@ -3,10 +3,12 @@
 #include <chrono>
 #include <optional>
 
+#include "io/crystal_clock.h"
+
 namespace framelock {
 
 /// The earliest that some bytes can have reached this machine.
-using ArrivedAt = std::chrono::steady_clock::time_point;
+using ArrivedAt = CrystalClock::time_point;
 
 /// Dates the bytes of one TCP connection: each came after the last look that did not find it. The kernel's
 /// own stamps will not do, since it gives all that waits together the stamp of the newest.

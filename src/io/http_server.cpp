@@ -6,6 +6,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "io/certificate.h"
 #include "io/dated_socket.h"
 #include "io/http_beast.h"
 
@@ -295,35 +296,24 @@ void start_connection(const std::shared_ptr<Server>& server, Stream stream) {
                  asio::detached);
 }
 
-std::shared_ptr<asio::ssl::context> load_certificate(const ServerConfig& config) {
-  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
-  beast::error_code error;
-  if (tls->use_certificate_chain_file(config.certificate, error)) {
-    throw std::runtime_error(fmt::format("certificate {}: {}", config.certificate.string(), error.message()));
-  }
-  if (tls->use_private_key_file(config.private_key, asio::ssl::context::pem, error) ||
-      SSL_CTX_check_private_key(tls->native_handle()) != 1) {
-    throw std::runtime_error(fmt::format("private key {}: it cannot be read, or is not the certificate's",
-                                         config.private_key.string()));
-  }
-  return tls;
-}
-
 }  // namespace
 
-void serve(ServiceThread& thread, const ServerConfig& config, Handler& handler) {
+std::shared_ptr<const Certificate> serve(ServiceThread& thread, const ServerConfig& config,
+                                         Handler& handler) {
   const auto server = std::make_shared<Server>(Server{config, handler});
-  const auto tls = config.certificate.empty() ? nullptr : load_certificate(config);
+  const auto tls = config.certificate.empty()
+                       ? nullptr
+                       : std::make_shared<Certificate>(config.certificate, config.private_key);
   listen_tcp(thread, config.listen,
              [server, tls, watch = std::make_shared<BacklogWatch>()](Tcp::socket accepted) {
                DatedSocket socket(std::move(accepted), *watch);
                if (tls) {
-                 start_connection(server, DatedTls(std::move(socket), *tls));
+                 start_connection(server, DatedTls(std::move(socket), *tls->context()));
                } else {
                  start_connection(server, std::move(socket));
                }
              });
+  return tls;
 }
 
 std::string json_text(const nlohmann::json& value) {

@@ -47,8 +47,11 @@ class Handler {
   virtual void count_refusal(std::string_view cause) = 0;
 };
 
-/// Serves until the thread stops. Throws if it cannot listen, or cannot use the certificate.
-void serve(ServiceThread& thread, const ServerConfig& config, Handler& handler);
+class Certificate;
+
+/// Serves until the thread stops. Throws if it cannot listen, or cannot use the certificate, which it returns
+/// if there is one.
+std::shared_ptr<const Certificate> serve(ServiceThread& thread, const ServerConfig& config, Handler& handler);
 
 /// Bytes that are not UTF-8 are replaced, since an error may quote anything that a client sent.
 std::string json_text(const nlohmann::json& value);

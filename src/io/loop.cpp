@@ -78,11 +78,14 @@ Duration Loop::cpu_time() const {
 
 void Loop::wait(MonoTime now, MonoTime due) {
   std::array<epoll_event, 32> events;
+  sleep_scale_.note(now.time_since_epoch(), std::chrono::steady_clock::now().time_since_epoch());
   const auto look = [&](Duration timeout) {
-    const timespec span{.tv_sec = 0, .tv_nsec = std::clamp<Duration>(timeout, 0s, 500ms).count()};
+    const timespec span{.tv_sec = 0,
+                        .tv_nsec = sleep_scale_.timeout(std::clamp<Duration>(timeout, 0s, 500ms)).count()};
     return epoll_pwait2(epoll_.get(), events.data(), events.size(), &span, nullptr);
   };
-  if (is_drained_ && held_until_ > now) std::this_thread::sleep_for(std::min(held_until_, due) - now);
+  if (is_drained_ && held_until_ > now)
+    std::this_thread::sleep_for(sleep_scale_.timeout(std::min(held_until_, due) - now));
   int count = look(due - clock_.now());
   const MonoTime woke = clock_.now();
   if (woke - now >= kShortestRest) running_since_ = woke;

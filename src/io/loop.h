@@ -6,6 +6,7 @@
 #include <functional>
 #include <thread>
 
+#include "io/crystal_clock.h"
 #include "io/descriptor.h"
 #include "io/platform.h"
 
@@ -36,6 +37,7 @@ class Loop {
   void wait(MonoTime now, MonoTime due);
 
   const Platform& clock_;
+  SleepScale sleep_scale_;
   MonoTime held_until_;
   MonoTime running_since_;
   bool is_drained_ = true;

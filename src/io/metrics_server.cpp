@@ -68,11 +68,11 @@ MetricsServer::MetricsServer(Node& node, const Address& address) : node_(node) {
 
 void MetricsServer::handle(const http::Request& request, http::Reply reply) {
   const std::string path = request.path();
-  if (path == "/metrics" || path == "/health") {
+  if (path == "/metrics" || path == "/health" || path == "/live") {
     waiting_.emplace_back(path, std::move(reply));
     if (std::exchange(is_rested_, false)) ask_node();
   } else {
-    reply(http::error_response(404, "a node serves /metrics and /health"));
+    reply(http::error_response(404, "a node serves /metrics, /health and /live"));
   }
 }
 
@@ -95,6 +95,8 @@ void MetricsServer::answer_all(const std::optional<Status>& status) {
   for (const auto& [path, reply] : std::exchange(waiting_, {})) {
     if (!status) {
       reply(http::error_response(503, "the node's control thread does not answer"));
+    } else if (path == "/live") {
+      reply(http::json_response(200, {{"live", true}}));
     } else if (path == "/health") {
       reply(health(*status));
     } else {

@@ -1,5 +1,6 @@
 #include "io/platform.h"
 
+#include "io/crystal_clock.h"
 #include "time/rate.h"
 
 namespace framelock {
@@ -7,7 +8,7 @@ namespace {
 
 class RealPlatform final : public Platform {
  public:
-  MonoTime now() const override { return MonoTime(std::chrono::steady_clock::now().time_since_epoch()); }
+  MonoTime now() const override { return MonoTime(CrystalClock::now().time_since_epoch()); }
   ShowTime wall() const override {
     const Duration ahead = tai_ahead_of_utc();  // First, since it may have a file to read.
     return ShowTime(std::chrono::system_clock::now().time_since_epoch() + ahead);

@@ -19,7 +19,7 @@ std::string buffer_advice(int granted_bytes) {
 }  // namespace
 
 ProcessHost::ProcessHost(const NodeConfig& config, const Platform& platform, MakeObserver make_observer)
-    : name_(config.name), platform_(platform), make_observer_(std::move(make_observer)) {
+    : name_(config.name), platform_(platform), make_observer_(std::move(make_observer)), machine_(config) {
   for (int thread = 0; thread <= config.workers; ++thread)
     threads_.push_back(std::make_unique<SocketPort>(config, thread, platform_));
   if (const int granted = threads_.back()->buffer_bytes(); granted < kLeastBufferBytes) {
@@ -29,6 +29,7 @@ ProcessHost::ProcessHost(const NodeConfig& config, const Platform& platform, Mak
 }
 
 void ProcessHost::start(Node& node, const std::function<void(std::exception_ptr)>& on_failure) {
+  node_ = &node;
   for (const auto& thread : threads_) thread->start(node, on_failure);
 }
 
@@ -39,6 +40,7 @@ void ProcessHost::stop() {
 void ProcessHost::report(Status& status) {
   for (const auto& thread : threads_) thread->report(status);
   if (short_buffer_bytes_ > 0) status.alarm("socket_buffers", name_, buffer_advice(short_buffer_bytes_));
+  if (node_ != nullptr) machine_.report(node_->shared_show(), status);
 }
 
 Port& ProcessHost::port(int thread) { return *threads_.at(thread); }

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "io/machine_watch.h"
 #include "io/socket_port.h"
 
 namespace framelock {
@@ -18,6 +19,7 @@ class ProcessHost final : public Host {
   void start(Node& node, const std::function<void(std::exception_ptr)>& on_failure);
   /// Call it before the node is destroyed.
   void stop();
+  /// For the node's control thread.
   void report(Status& status);
 
   Port& port(int thread) override;
@@ -31,6 +33,8 @@ class ProcessHost final : public Host {
   MakeObserver make_observer_;
   std::vector<std::unique_ptr<SocketPort>> threads_;
   int short_buffer_bytes_ = 0;  ///< What the kernel granted, if that is too little.
+  const Node* node_ = nullptr;
+  MachineWatch machine_;
 };
 
 }  // namespace framelock

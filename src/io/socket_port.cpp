@@ -4,6 +4,7 @@
 #include <net/if.h>
 
 #include "io/cores.h"
+#include "show/address_kind.h"
 
 namespace framelock {
 namespace {
@@ -24,10 +25,12 @@ SocketPort::SocketPort(const NodeConfig& config, int thread, const Platform& clo
     PathSocket& path = paths_.emplace_back();
     if (!endpoint.bind.is_set()) continue;
     path.bind = endpoint.bind.plus(thread);
+    if (is_wildcard(endpoint.bind) && endpoint.address.is_set()) path.sources.emplace(endpoint.address);
     path.options = {.interface = endpoint.interface,
                     .buffer_bytes = thread == kControlThread ? kControlBufferBytes : kMediaBufferBytes,
                     .dont_fragment = true,
-                    .dscp = endpoint.dscp};
+                    .dscp = endpoint.dscp,
+                    .tells_called = path.sources.has_value()};
     if (!endpoint.interface.empty()) {
       interfaces_due_ = MonoTime::min();
       if (if_nametoindex(endpoint.interface.c_str()) == 0) continue;
@@ -67,6 +70,7 @@ void SocketPort::start(Node& node, std::function<void(std::exception_ptr)> on_fa
 void SocketPort::watch(Path path) {
   const auto take = [this, path](Batch batch, Duration age) {
     batch.path = path;
+    if (auto& sources = paths_[path].sources) sources->note_call(batch.peer, space_.called);
     moderator_.note_interrupt(batch.bytes.size());
     guarded([&] { actor_->receive(clock_.now() - age, batch); });
     count_work(batch);
@@ -112,12 +116,22 @@ void SocketPort::follow_interfaces(MonoTime now) {
 void SocketPort::send(const Batch& batch) {
   if (batch.path >= paths_.size() || !paths_[batch.path].bind.is_set()) {
     ++send_failures_;
-  } else if (const PathSocket& path = paths_[batch.path]; !path.socket) {
+  } else if (PathSocket& path = paths_[batch.path]; !path.socket) {
     note_failed_send(batch, path.error);
-  } else if (!path.socket->send(batch)) {
+  } else if (!send_on(path, *path.socket, batch)) {
     note_failed_send(batch, errno);
   }
   count_work(batch);
+}
+
+bool SocketPort::send_on(PathSocket& path, const UdpSocket& socket, const Batch& batch) const {
+  if (!path.sources) return socket.send(batch);
+  const MonoTime now = clock_.now();
+  const std::optional<Address> from = path.sources->source_for(now, batch.peer);
+  if (socket.send(batch, from)) return true;
+  if (!from || (errno != ENETUNREACH && errno != EINVAL)) return false;
+  path.sources->note_refusal(now, batch.peer);
+  return socket.send(batch);
 }
 
 void SocketPort::count_work(const Batch& batch) const {

@@ -6,6 +6,7 @@
 #include "io/loop.h"
 #include "io/priority.h"
 #include "io/recent_peak.h"
+#include "io/source_chooser.h"
 #include "io/udp.h"
 #include "node/node.h"
 #include "wire/moderation.h"
@@ -40,12 +41,14 @@ class SocketPort final : public Port {
     Address bind;  ///< Not set on a path that the node lacks.
     UdpOptions options;
     std::optional<UdpSocket> socket;
-    int error = ENODEV;  ///< Why it has none.
+    int error = ENODEV;                    ///< Why it has none.
+    std::optional<SourceChooser> sources;  ///< For a wildcard that peers call.
   };
 
   void watch(Path path);
   MonoTime poll(MonoTime now);
   void follow_interfaces(MonoTime now);
+  bool send_on(PathSocket& path, const UdpSocket& socket, const Batch& batch) const;
   void count_work(const Batch& batch) const;
   void note_failed_send(const Batch& batch, int error);
   template <class Work>

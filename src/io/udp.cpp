@@ -5,7 +5,11 @@
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
+#include <bit>
 #include <cstring>
+
+#include "io/crystal_clock.h"
+#include "show/address_kind.h"
 
 namespace framelock {
 namespace {
@@ -29,20 +33,48 @@ Value control_value(const cmsghdr* control) {
   return value;
 }
 
-/// Tries again if the thread was held up between the two.
+/// Tries again if the thread was held up between them.
 ArrivalClock::Reading read_clocks() {
   for (;;) {
     const auto before = std::chrono::steady_clock::now();
     const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+    const Duration crystal = CrystalClock::now().time_since_epoch();
     const auto after = std::chrono::steady_clock::now();
     if (after - before < ArrivalClock::kReadingError)
-      return {after.time_since_epoch(), wall - after.time_since_epoch()};
+      return {after.time_since_epoch(), wall - after.time_since_epoch(), crystal};
   }
 }
 
 struct alignas(cmsghdr) ControlSpace {
-  std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))>
+      bytes;
 };
+
+template <class Value>
+void add_control(msghdr& message, ControlSpace& space, int level, int type, const Value& value) {
+  auto* const control = reinterpret_cast<cmsghdr*>(&space.bytes.at(message.msg_controllen));
+  control->cmsg_len = CMSG_LEN(sizeof value);
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  message.msg_control = &space;
+  message.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+void add_source(msghdr& message, ControlSpace& space, const Address& from) {
+  if (from.v6)
+    return add_control(message, space, SOL_IPV6, IPV6_PKTINFO, in6_pktinfo{std::bit_cast<in6_addr>(from.ip)});
+  in_pktinfo info{};
+  std::memcpy(&info.ipi_spec_dst, from.ip.data(), sizeof info.ipi_spec_dst);
+  add_control(message, space, SOL_IP, IP_PKTINFO, info);
+}
+
+template <class Ip>
+Address address_of(const Ip& ip) {
+  Address address{.v6 = sizeof ip == sizeof(in6_addr)};
+  std::memcpy(address.ip.data(), &ip, sizeof ip);
+  return address;
+}
 
 }  // namespace
 
@@ -80,7 +112,10 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
   const std::string what = "cannot listen on " + bind.to_string();
   fd_ = Descriptor(
       checked(socket(bind.v6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
-  set_option(fd(), SOL_IP, IP_FREEBIND, 1);
+  // With it, a wildcard IPv6 socket could send from an address that has left the machine.
+  set_option(fd(), SOL_IP, IP_FREEBIND, is_wildcard(bind) ? 0 : 1);
+  if (options.tells_called)
+    set_option(fd(), bind.v6 ? SOL_IPV6 : SOL_IP, bind.v6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
   set_option(fd(), SOL_SOCKET, SO_BROADCAST, options.broadcast ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_REUSEADDR, options.reuse_address ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
@@ -93,6 +128,9 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
     set_option(fd(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
     set_option(fd(), SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
     set_option(fd(), SOL_IPV6, IPV6_DONTFRAG, 1);
+  } else {
+    // By default a narrow hop must drop the packet and say so, and firewalls often lose what it says.
+    set_option(fd(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
   }
   // The first two stop at net.core.rmem_max and wmem_max. The others pass them, given CAP_NET_ADMIN.
   for (const int name : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
@@ -101,16 +139,20 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
   if (!options.interface.empty()) {
     checked(setsockopt(fd(), SOL_SOCKET, SO_BINDTODEVICE, options.interface.data(), options.interface.size()),
             what + " at interface " + options.interface);
+    interface_ = interface_name();
   }
   arrivals_.note_empty(read_clocks());
   const sockaddr_storage address = to_sockaddr(bind);
   checked(::bind(fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), what);
 }
 
-bool UdpSocket::has_lost_interface() const {
+bool UdpSocket::has_lost_interface() const { return interface_name() != interface_; }
+
+std::string UdpSocket::interface_name() const {
   std::array<char, IF_NAMESIZE> name{};
   socklen_t size = name.size();
-  return getsockopt(fd(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), &size) < 0;
+  getsockopt(fd(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), &size);
+  return name.data();
 }
 
 // The kernel reports twice what was asked for, to cover its own bookkeeping.
@@ -120,33 +162,27 @@ std::uint32_t UdpSocket::kernel_drops() const {
   return get_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(fd(), SO_MEMINFO)[SK_MEMINFO_DROPS];
 }
 
-bool UdpSocket::send(const Batch& batch) const {
-  if (send_whole(batch)) return true;
-  // GSO gives EIO under IPsec, or on a card that cannot make checksums. It gives EINVAL for other reasons of
-  // its own, and in some kernels for a packet over the MTU, which a single packet then names rightly.
-  if (batch.bytes.size() <= batch.packet_bytes || (errno != EIO && errno != EINVAL)) return false;
+bool UdpSocket::send(const Batch& batch, const std::optional<Address>& from) const {
+  if (send_whole(batch, from)) return true;
+  // GSO gives EIO under IPsec, or on a card that cannot make checksums. It cannot fragment, so a packet over
+  // the MTU gives EMSGSIZE, or in older kernels EINVAL.
+  const bool may_go_singly = errno == EIO || errno == EINVAL || errno == EMSGSIZE;
+  if (batch.bytes.size() <= batch.packet_bytes || !may_go_singly) return false;
   bool is_sent = true;
   batch.for_each_packet([&](Bytes packet) {
-    is_sent = is_sent && send_whole({batch.path, batch.peer, packet, packet.size()});
+    is_sent = is_sent && send_whole({batch.path, batch.peer, packet, packet.size()}, from);
   });
   return is_sent;
 }
 
-bool UdpSocket::send_whole(const Batch& batch) const {
+bool UdpSocket::send_whole(const Batch& batch, const std::optional<Address>& from) const {
   sockaddr_storage to = to_sockaddr(batch.peer);
   iovec data{const_cast<std::uint8_t*>(batch.bytes.data()), batch.bytes.size()};
   msghdr message{.msg_name = &to, .msg_namelen = sizeof to, .msg_iov = &data, .msg_iovlen = 1};
   ControlSpace space{};
-  if (batch.bytes.size() > batch.packet_bytes) {
-    const auto segment = static_cast<std::uint16_t>(batch.packet_bytes);
-    message.msg_control = &space;
-    message.msg_controllen = CMSG_SPACE(sizeof segment);
-    cmsghdr* control = CMSG_FIRSTHDR(&message);
-    control->cmsg_len = CMSG_LEN(sizeof segment);
-    control->cmsg_level = SOL_UDP;
-    control->cmsg_type = UDP_SEGMENT;
-    std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
-  }
+  if (batch.bytes.size() > batch.packet_bytes)
+    add_control(message, space, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(batch.packet_bytes));
+  if (from) add_source(message, space, *from);
   return sendmsg(fd(), &message, 0) >= 0;
 }
 
@@ -188,6 +224,10 @@ std::size_t UdpSocket::receive_some(ReceiveSpace& space, std::size_t most,
       } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
         const auto stamp = control_value<timespec>(control);
         age = arrivals_.age(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), read_clocks());
+      } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
+        space.called = address_of(control_value<in_pktinfo>(control).ipi_spec_dst);
+      } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+        space.called = address_of(control_value<in6_pktinfo>(control).ipi6_addr);
       }
     }
     space.last_was_large = batch.bytes.size() > ReceiveSpace::kStride / 4;

@@ -21,6 +21,7 @@ struct UdpOptions {
   /// Refuse a packet that is too large for its interface, and let no router on the way split one.
   bool dont_fragment = false;
   int dscp = 0;
+  bool tells_called = false;  ///< Fills in ReceiveSpace::called.
 };
 
 /// Scratch space for receiving. One serves all of a thread's sockets.
@@ -32,6 +33,7 @@ struct ReceiveSpace {
   static constexpr std::size_t kStride = 65'536 + 1'600;
   Buffer bytes = Buffer(kBatches * kStride);
   bool last_was_large = false;
+  Address called;  ///< This machine's address to which the batch in hand was sent, with no port.
 };
 
 class UdpSocket {
@@ -50,19 +52,22 @@ class UdpSocket {
   /// Packets that the kernel dropped because the buffer was full. A GRO batch counts as one.
   std::uint32_t kernel_drops() const;
 
-  /// Never blocks. False if the kernel refused, and then `errno` says why.
-  bool send(const Batch& batch) const;
+  /// Never blocks. False if the kernel refused, and then `errno` says why. A wildcard socket may be given
+  /// one of the machine's addresses to send `from`.
+  bool send(const Batch& batch, const std::optional<Address>& from = {}) const;
 
   /// Hands over some of what is waiting, each batch with the time that it has waited in the kernel.
   /// Returns the number of batches, which is at least ReceiveSpace::kBatches if there may be more.
   std::size_t receive(ReceiveSpace& space, const std::function<void(const Batch&, Duration age)>& take) const;
 
  private:
-  bool send_whole(const Batch& batch) const;
+  std::string interface_name() const;
+  bool send_whole(const Batch& batch, const std::optional<Address>& from) const;
   std::size_t receive_some(ReceiveSpace& space, std::size_t most,
                            const std::function<void(const Batch&, Duration age)>& take) const;
 
   Descriptor fd_;
+  std::string interface_;          ///< Its name when the socket was bound to it.
   mutable ArrivalClock arrivals_;  ///< Only the thread that receives uses it.
 };
 

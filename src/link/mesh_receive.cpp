@@ -110,7 +110,8 @@ void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents con
   run.heard_at = arrival.now;
   run.stamp.time = std::max(run.stamp.time, contents.sent);
   PeerRun::Way& way = run.ways[arrival.path];
-  if (!way.address.is_set()) {
+  if (way.address != arrival.from &&
+      (!way.address.is_set() || arrival.from == peer.listed_address(arrival.path))) {
     way.address = arrival.from;
     poll_soon(arrival.now, peer);
   }

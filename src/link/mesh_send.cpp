@@ -30,7 +30,8 @@ void Mesh::transmit(Path path, const Address& to, Bytes packet) {
   port_.send({path, to, packet, packet.size()});
 }
 
-/// Calls the listed address wherever probes are not already going to it, or getting through elsewhere.
+/// Calls the listed address wherever probes are not already going to it. They may be getting through by a
+/// port that a NAT has lent, but only beside the listed one are the ports for media forwarded.
 MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   const Pace pace = peer.wanted(now);
   if (!pace) return kNever;
@@ -38,7 +39,7 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   const PeerRun* run = peer.main_run(now);
   for (const Path path : peer.paths) {
     const Address listed = peer.listed_address(path);
-    if (run == nullptr || (!run->ways[path].watch.hearing(now) && peer.address(*run, path) != listed)) {
+    if (listed.is_set() && (run == nullptr || peer.address(*run, path) != listed)) {
       transmit(path, listed, encrypt(peer, {now, {}, Hello{show_->id}}));
     }
   }

@@ -32,10 +32,12 @@ PathMonitor::Peer* PathMonitor::peer_of(Id node) {
   return config != nullptr ? &sites_[config->site][node] : nullptr;
 }
 
-void PathMonitor::collect() {
+void PathMonitor::collect(MonoTime now) {
   for (const TrafficCount& count : sent_.take()) {
     if (Peer* peer = peer_of(count.peer)) peer->paths[count.path].sent.add(count.interval, count.packets);
+    blocked_.note_sent(now, count.peer, count.path);
   }
+  blocked_.poll(now);
 }
 
 bool PathMonitor::on_report(MonoTime now, const Message& message) {
@@ -54,6 +56,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
   for (auto& [path, traffic] : peer->paths) {
     const auto told = std::ranges::find(report->paths, path, &PathReport::path);
     const PathReport news = told != report->paths.end() ? *told : PathReport{};
+    if (news.packets > 0 || news.next_packets > 0) blocked_.note_arrival(message.from, path);
     if (news.queue) {
       has_filled |= traffic.queue <= kFullQueue && *news.queue > kFillingQueue;
       traffic.queue = std::clamp<Duration>(*news.queue, 0ms, kMaxDelay);
@@ -149,6 +152,7 @@ Room PathMonitor::room(MonoTime now, Id site) const {
 }
 
 void PathMonitor::report(Status& status) const {
+  blocked_.report(status);
   for (const auto& [site, peers] : sites_) {
     for (const auto& [id, peer] : peers) {
       for (const auto& [path, traffic] : peer.paths) {

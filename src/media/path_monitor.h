@@ -1,6 +1,7 @@
 // What reports have shown of the paths by which a node sends media to each site. For the control thread.
 #pragma once
 
+#include "media/blocked_paths.h"
 #include "media/joint_trouble.h"
 #include "media/receiver_report.h"
 
@@ -18,7 +19,7 @@ class PathMonitor {
   PathMonitor(Node& node, Mailbox<TrafficCount>& sent) : node_(node), sent_(sent) {}
 
   /// Takes in the workers' counts. Call it several times a second.
-  void collect();
+  void collect(MonoTime now);
   /// Whether it tells of a queue that is filling, and was not yet known to be full.
   bool on_report(MonoTime now, const Message& message);
 
@@ -70,6 +71,7 @@ class PathMonitor {
   Node& node_;
   Mailbox<TrafficCount>& sent_;
   std::map<Id, std::map<Id, Peer>> sites_;
+  BlockedPaths blocked_{node_};
 };
 
 }  // namespace framelock

@@ -7,6 +7,7 @@
 
 #include "nmos/refusal.h"
 #include "nmos/transport_file.h"
+#include "rtp/sockets.h"
 #include "show/address_kind.h"
 
 namespace framelock::nmos {
@@ -47,7 +48,7 @@ Json leg_json(const Stream& stream, const Leg& leg) {
             {"rtp_enabled", leg.is_enabled}};
   if (stream.is_sender()) {
     json["destination_ip"] = leg.to.ip_string();
-    json["source_port"] = 0;  // The kernel chooses.
+    json["source_port"] = rtp::kStatedSourcePort;
   } else {
     json["multicast_ip"] = is_multicast(leg.to) ? Json(leg.to.ip_string()) : Json();
     json["interface_ip"] = leg.interface.ip_string();
@@ -114,6 +115,8 @@ void stage_params(const Json& legs, Json& staged) {
   for (std::size_t index = 0; index < legs.size(); ++index) {
     require_keys_among(legs[index], staged[index], "a leg");
     staged[index].update(legs[index]);
+    // As to a socket, port 0 is any.
+    if (staged[index].value("source_port", Json()) == 0) staged[index]["source_port"] = "auto";
   }
 }
 
@@ -222,10 +225,10 @@ Json constraints_of(const Stream& stream, const Machine& machine) {
     for (Json& limit : limits) limit = Json::object();
     if (stream.is_sender()) {
       limits["source_ip"]["enum"].push_back(ip_or_null(leg.source));
-      limits["source_port"]["enum"].push_back(0);
+      limits["source_port"]["enum"].push_back(rtp::kStatedSourcePort);
     } else {
       std::set<std::string> own{leg.interface.ip_string()};
-      for (const rtp::Interface& interface : machine.interfaces) {
+      for (const Interface& interface : machine.interfaces) {
         for (const Address& address : interface.addresses) {
           if (address.v6 == leg.to.v6) own.insert(address.ip_string());
         }

@@ -13,6 +13,12 @@ std::string path_of(const std::string& rest) {
 
 bool is_success(const http::Response& response) { return response.status / 100 == 2; }
 
+/// Such a request must not be made again as it is. The others are no verdict on its body, and may come from a
+/// proxy whose registry has yet to start.
+bool is_refusal(const http::Response& response) {
+  return response.status / 100 == 4 && !std::set<unsigned>{404, 408, 409, 429}.contains(response.status);
+}
+
 std::string cause_of(const http::Response& response) {
   constexpr std::size_t kMostQuoted = 200;
   return fmt::format("it answers {} {}", response.status, response.body.substr(0, kMostQuoted));
@@ -30,11 +36,26 @@ bool Registration::step(const Resources& resources, MonoTime now, const Ask& ask
   try {
     if (!make_request(resources, now, ask)) return false;
     failure_.clear();
+    retry_interval_ = kRetryInterval;
   } catch (const std::runtime_error& error) {
     failure_ = error.what();
-    retry_due_ = now + kRetryInterval;
+    retry_due_ = now + retry_interval_;
+    retry_interval_ = std::min(2 * retry_interval_, kLongestRetryInterval);
   }
   return true;
+}
+
+void Registration::withdraw(const Ask& ask, const std::function<bool()>& is_late) {
+  for (; !entries_.empty(); entries_.pop_back()) {
+    if (entries_.size() == 1 || !is_late()) remove(entries_.back().type, entries_.back().id, ask);
+  }
+}
+
+void Registration::forget_refusals() {
+  refused_node_.reset();
+  for (Entry& entry : entries_) {
+    if (!entry.refusal.empty()) entry.version = {};
+  }
 }
 
 bool Registration::make_request(const Resources& resources, MonoTime now, const Ask& ask) {
@@ -60,16 +81,22 @@ bool Registration::make_request(const Resources& resources, MonoTime now, const 
   for (const Entry& entry : entries_) versions[entry.id] = entry.version;
   const auto is_news = [&](const Resource& resource) { return versions[resource.id] != resource.version; };
   const auto news = std::ranges::find_if(resources, is_news);
-  if (news != resources.end()) add(*news, ask);
-  return news != resources.end();
+  if (news == resources.end() || (refused_node_ && refused_node_->version == news->version)) return false;
+  add(*news, ask);
+  return true;
 }
 
 void Registration::add(const Resource& resource, const Ask& ask) {
   const Json body{{"type", resource.type}, {"data", resource.to_json()}};
   const http::Response response =
       ask({"POST", path_of("resource"), {{"content-type", "application/json"}}, body.dump()});
-  const bool is_refused = response.status / 100 == 4 && !entries_.empty();
+  const bool is_refused = is_refusal(response) || (response.status == 409 && !entries_.empty());
   if (!is_success(response) && !is_refused) throw std::runtime_error(cause_of(response));
+  refused_node_.reset();
+  if (is_refused && entries_.empty()) {
+    refused_node_ = {resource.type, resource.id, resource.version, cause_of(response)};
+    return;
+  }
   // What it has from before this node's restart may list streams that are gone.
   if (entries_.empty() && response.status == 200 && !has_cleared_) {
     remove(resource.type, resource.id, ask);
@@ -90,6 +117,7 @@ void Registration::add(const Resource& resource, const Ask& ask) {
 }
 
 std::string Registration::trouble() const {
+  if (refused_node_ && failure_.empty()) return refused_node_->refusal;
   const auto refused =
       std::ranges::find_if(entries_, [](const Entry& entry) { return !entry.refusal.empty(); });
   return !failure_.empty() || refused == entries_.end() ? failure_ : refused->refusal;

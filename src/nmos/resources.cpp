@@ -119,12 +119,12 @@ class Describer {
   }
 
   std::string interface_of(const Stream& stream, const Leg& leg, std::size_t index) {
-    const rtp::Interface* const own =
+    const Interface* const own =
         bay_.machine().interface_with(stream.is_sender() ? leg.source.value() : leg.interface);
     const Id sender = stream.is_sender() ? node_.with_twin()[index] : node_.id;
     // A twin's leg leaves another machine, of which this one knows only the name.
-    const rtp::Interface interface =
-        own != nullptr && sender == node_.id ? *own : rtp::Interface{show_.name_of(sender)};
+    const Interface interface =
+        own != nullptr && sender == node_.id ? *own : Interface{show_.name_of(sender)};
     interfaces_[interface.name] = {{"name", interface.name},
                                    {"chassis_id", nullptr},
                                    {"port_id", fmt::format("{:02x}", fmt::join(interface.mac, "-"))}};

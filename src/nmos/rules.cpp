@@ -13,7 +13,7 @@ RtpInput connect_leg(RtpInput input, const Leg& usual, const Leg& leg, const Mac
   if (!keeps_wildcard) input.listen.ip = leg.to.ip;
   input.listen.port = leg.to.port;
   if (leg.source != usual.source || leg.to != usual.to) input.sender = leg.source;
-  const rtp::Interface* const interface = machine.interface_with(leg.interface);
+  const Interface* const interface = machine.interface_with(leg.interface);
   const bool must_name_it =
       leg.interface != usual.interface || (is_multicast(leg.to) && !is_multicast(usual.to));
   if (must_name_it && interface != nullptr) input.interface = interface->name;

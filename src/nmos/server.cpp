@@ -26,6 +26,8 @@ constexpr Duration kLookoutInterval = 500ms;
 /// A dead machine must not hold up each of many connections.
 constexpr Duration kPassOverTime = 5s;
 constexpr Duration kRequestTime = 2s;
+/// A stop waits about twice this long for the registry, at most.
+constexpr Duration kUnregisterTime = 300ms;
 /// A twin that has been given a change asks with this, and is asked back at once.
 constexpr const char* kWithNews = "?news";
 /// Far below a process's limit of descriptors, which its cameras need too.
@@ -39,7 +41,7 @@ Machine this_machine() {
       return std::nullopt;
     }
   };
-  return {rtp::list_interfaces(), address_toward};
+  return {list_interfaces(), address_toward};
 }
 
 }  // namespace
@@ -81,9 +83,11 @@ class Server::Parts final : private http::Handler {
     for (ServiceThread* thread :
          {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
       thread->stop();
+    unregister();
   }
 
   void reload(const ShowPtr& show) {
+    registry_thread_.post([this] { registration_.forget_refusals(); });
     thread_.post([this, show] {
       file_ = show;
       bay_.reload(file_, bay_.machine());
@@ -239,6 +243,16 @@ class Server::Parts final : private http::Handler {
       has_more = !url.empty() && registration_.step(view->resources, platform_.now(), ask);
       registry_trouble_.publish(registration_.trouble());
     }
+  }
+
+  void unregister() try {
+    const MonoTime late = platform_.now() + kUnregisterTime;
+    const auto ask = [&](const http::Request& request) {
+      return http::fetch(http::Remote::parse(registry_), request, kUnregisterTime);
+    };
+    std::exchange(registration_, {}).withdraw(ask, [&] { return platform_.now() > late; });
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("the NMOS registry could not be told of the stop: {}", error.what());
   }
 
   /// The flag keeps more than one from waiting.

@@ -54,7 +54,7 @@ class Lister {
     const Address routed = without_port(machine_.address_toward(to, input.interface).value_or(none));
     if (input.interface.empty()) return is_any ? address_toward(to, "") : routed;
     // For an interface that has no address, the kernel offers another's.
-    const auto named = std::ranges::find(machine_.interfaces, input.interface, &rtp::Interface::name);
+    const auto named = std::ranges::find(machine_.interfaces, input.interface, &Interface::name);
     if (named == machine_.interfaces.end()) return none;
     if (std::ranges::count(named->addresses, routed) > 0) return routed;
     const auto first = std::ranges::find(named->addresses, none.v6, &Address::v6);
@@ -141,8 +141,8 @@ class Lister {
 
 }  // namespace
 
-const rtp::Interface* Machine::interface_with(const Address& address) const {
-  for (const rtp::Interface& interface : interfaces) {
+const Interface* Machine::interface_with(const Address& address) const {
+  for (const Interface& interface : interfaces) {
     if (std::ranges::count(interface.addresses, address) > 0) return &interface;
   }
   return nullptr;

@@ -10,12 +10,12 @@ namespace framelock::nmos {
 
 /// What a node knows of the machine's networks.
 struct Machine {
-  std::vector<rtp::Interface> interfaces;
+  std::vector<Interface> interfaces;
   /// This machine's address on the way to that one, through that interface or any. Empty without a route.
   std::function<std::optional<Address>(const Address& to, const std::string& interface)> address_toward;
 
   /// Null if none has the address.
-  const rtp::Interface* interface_with(const Address& address) const;
+  const Interface* interface_with(const Address& address) const;
 };
 
 inline Address without_port(Address address) { return {address.ip, 0, address.v6}; }

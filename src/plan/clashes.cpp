@@ -36,12 +36,72 @@ std::vector<std::pair<std::string, RtpInput>> inputs_of(const Show& show, const 
   return inputs;
 }
 
+/// A run of ports that a node binds.
+struct Listener {
+  std::string user;
+  Address first;
+  int ports = 1;
+  std::string interface;
+  bool is_tcp = false;
+
+  /// "::" stands for every IPv4 address too.
+  bool covers(const Listener& other) const { return is_wildcard(first) && (first.v6 || !other.first.v6); }
+  bool clashes_with(const Listener& other) const {
+    const bool is_same_ip = first.ip == other.first.ip && first.v6 == other.first.v6;
+    return is_tcp == other.is_tcp && first.port < other.first.port + other.ports &&
+           other.first.port < first.port + ports && (is_same_ip || covers(other) || other.covers(*this)) &&
+           (interface == other.interface || interface.empty() || other.interface.empty());
+  }
+};
+
+std::vector<Listener> listeners_of(const NodeConfig& node) {
+  std::vector<Listener> all;
+  for (const Endpoint& end : node.paths) {
+    all.push_back(
+        {all.empty() ? node.name + " on its LAN" : fmt::format("{} on path {}", node.name, all.size()),
+         end.bind, 1 + node.workers, end.interface});
+  }
+  for (const auto& [key, address] : {std::pair("listen", node.api.listen),
+                                     {"swp08", node.api.panels.listen},
+                                     {"metrics", node.metrics},
+                                     {"nmos", node.nmos.listen}})
+    all.push_back({.user = fmt::format("{} for {}", node.name, key), .first = address, .is_tcp = true});
+  std::erase_if(all, [](const Listener& each) { return !each.first.is_set(); });
+  return all;
+}
+
 bool listens_at(const NodeConfig& node, const Address& address) {
-  return std::ranges::any_of(node.paths, [&](const Endpoint& path) {
-    const Address& first = path.bind;
-    return first.is_set() && address.port >= first.port && address.port <= first.port + node.workers &&
-           first.v6 == address.v6 && (first.ip == address.ip || is_wildcard(first) || is_wildcard(address));
+  return std::ranges::any_of(listeners_of(node), [&](const Listener& own) {
+    return own.clashes_with({"", address});
   });
+}
+
+/// Machines behind one NAT share an address, but not those on their LAN.
+bool are_apart(const NodeConfig& one, const NodeConfig& other) {
+  return !is_loopback(one.paths.back().address) &&
+         (one.paths[kLan].address.ip != other.paths[kLan].address.ip ||
+          one.paths[kLan].bind.ip != other.paths[kLan].bind.ip);
+}
+
+std::optional<std::string> port_clash(const NodeConfig& node, const NodeConfig& other) {
+  const std::vector<Listener> theirs = listeners_of(other);
+  for (const Listener& own : listeners_of(node)) {
+    for (const Listener& each : theirs) {
+      if (own.user == each.user || !own.clashes_with(each)) continue;
+      return fmt::format("{} binds {}, which clashes with {} of {}; give one of them other ports", own.user,
+                         own.first.to_string(), each.first.to_string(), each.user);
+    }
+  }
+  return std::nullopt;
+}
+
+void examine_ports(const std::vector<const NodeConfig*>& nodes, Findings& findings) {
+  for (auto node = nodes.begin(); node != nodes.end(); ++node) {
+    for (auto other = node; other != nodes.end(); ++other) {
+      if (are_apart(**node, **other)) continue;
+      if (const auto clash = port_clash(**node, **other)) findings.mistakes.push_back(*clash);
+    }
+  }
 }
 
 void examine_inputs(const Show& show, const NodeConfig& gateway, const std::vector<const NodeConfig*>& beside,
@@ -76,13 +136,36 @@ void examine_files(const Show& show, const std::vector<const NodeConfig*>& nodes
   }
 }
 
+/// No shell reads the file, so these would become folders of those very names.
+void examine_shell_words(const Show& show, Findings& findings) {
+  std::vector<std::filesystem::path> paths{show.secrets};
+  for (const auto& [id, node] : show.nodes)
+    paths.insert(paths.end(), {node.store, node.api.certificate, node.api.private_key});
+  for (const auto& [id, output] : show.outputs) {
+    for (const Delivery& delivery : output.deliveries) {
+      for (const RtpOutput& rtp : delivery.rtp) paths.push_back(rtp.sdp);
+    }
+  }
+  std::map<std::string, std::string> words;
+  for (const std::filesystem::path& path : paths) {
+    for (const std::filesystem::path& part : path) {
+      if (part.native().starts_with('~') || part.native().starts_with('$')) words.emplace(part, path);
+    }
+  }
+  for (const auto& [word, path] : words)
+    findings.mistakes.push_back(
+        fmt::format(R"({}: "{}" is not expanded in a show file; write the path out)", path, word));
+}
+
 }  // namespace
 
 void examine_clashes(const Show& show, Findings& findings) {
+  examine_shell_words(show, findings);
   std::map<std::string, std::vector<const NodeConfig*>> machines;
   for (const Id id : show.node_order) machines[machine_of(show.nodes.at(id))].push_back(&show.nodes.at(id));
   for (const auto& [machine, nodes] : machines) {
     examine_files(show, nodes, findings);
+    examine_ports(nodes, findings);
     for (const NodeConfig* node : nodes) {
       if (node->role == Role::kVenue) examine_inputs(show, *node, nodes, findings);
     }

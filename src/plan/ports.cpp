@@ -28,7 +28,7 @@ std::vector<TakenStream> streams_taken_by(const Show& show, const NodeConfig& ga
   std::vector<TakenStream> streams;
   const auto add = [&](Id flow, const RtpInput& input) {
     for (std::size_t leg = 0; leg < input.legs(); ++leg)
-      streams.push_back({flow, as_taken_by(gateway, input.on_leg(leg)).listen});
+      streams.push_back({flow, as_taken_by(gateway, input.on_leg(leg)).listen, input.on_leg(leg).interface});
   };
   if (gateway.role != Role::kVenue) return streams;
   const Site& site = show.sites.at(gateway.venue());

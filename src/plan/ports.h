@@ -23,6 +23,7 @@ std::vector<PortUse> ports_of(const Show& show, const NodeConfig& node);
 struct TakenStream {
   Id flow{};
   Address listen;
+  std::string interface;
 };
 
 std::vector<TakenStream> streams_taken_by(const Show& show, const NodeConfig& gateway);

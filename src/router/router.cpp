@@ -134,7 +134,7 @@ MonoTime Router::on_poll(MonoTime now) {
 }
 
 void Router::take_reports(MonoTime now) {
-  monitor_.collect();
+  monitor_.collect(now);
   for (const NatBinding& binding : shared_.bindings.take()) bindings_.hear(binding);
   const std::vector<SendOutcome> outcomes = shared_.aired.take();
   for (const SendOutcome& aired : outcomes) log_.add(now, aired);

@@ -14,6 +14,7 @@ constexpr std::size_t kFieldAt = 5;
 constexpr std::size_t kHeaderBytes = 8;
 constexpr std::uint8_t kFirstField = 0x80;
 constexpr std::uint8_t kSecondField = 0xc0;
+constexpr std::uint8_t kInvalidField = 0x40;
 constexpr int kMaxCount = 255;
 
 /// The ANC packet at the front of `data`. Empty if that is too short. One is 32 bits of its place, and then
@@ -36,6 +37,9 @@ Bytes front(Bytes bytes) {
   return bytes.first(kHeaderBytes + load<2>(bytes, kLengthAt));
 }
 
+/// Receivers should ignore the ANC packets of such a payload.
+bool has_invalid_field(Bytes payload) { return (payload[kFieldAt] & kSecondField) == kInvalidField; }
+
 }  // namespace
 
 Mismatch check(Bytes payload) {
@@ -53,13 +57,14 @@ std::optional<int> field_of(Bytes payload) {
 }
 
 void mark_field(MutableBytes payload, int field) {
-  payload[kFieldAt] = field == 0 ? kFirstField : kSecondField;
+  if (!has_invalid_field(payload)) payload[kFieldAt] = field == 0 ? kFirstField : kSecondField;
 }
 
 Buffer join(Payloads payloads) {
   Buffer grain(kEmptyData.begin(), kEmptyData.end());
   std::size_t last = 0;
   for (const Bytes payload : payloads) {
+    if (has_invalid_field(payload)) continue;
     const auto field = field_of(payload);
     for (Bytes rest = front(payload).subspan(kHeaderBytes); !rest.empty();) {
       const Bytes packet = front_packet(rest);

@@ -14,6 +14,8 @@ constexpr Duration kReportInterval = 200ms;
 
 Destination::Destination(const Show& show, Id receiver, RtpOutput setting)
     : setting_(std::move(setting)), rate_(show.rate), origins_(setting_.layers.size()) {
+  if (const NodeConfig* node = lookup(show.nodes, receiver); node != nullptr && node->nmos.listen.is_set())
+    source_port_ = kStatedSourcePort;
   const Output::Send sink = std::bind_front(&Destination::send, this);
   const Address& to = setting_.layers.front();
   if (const auto* const video = std::get_if<VideoFormat>(&setting_.format)) {
@@ -50,7 +52,8 @@ void Destination::open() {
       ways_[to].routed_from = routed_source(to, setting_.interface);
       origins_[layer] = origin_toward(to, setting_.interface);
       if (setting_.from) origins_[layer].address = *setting_.from;
-      ways_[to].socket = open_output(setting_, origins_[layer].address);
+      const Address& source = origins_[layer].address;
+      ways_[to].socket = open_output(setting_, {source.ip, source_port_, source.v6});
     } catch (const std::system_error&) {
       failure = std::current_exception();  // The other layers may still be sent.
     }

@@ -52,6 +52,7 @@ class Destination {
 
   RtpOutput setting_;
   Rate rate_;
+  std::uint16_t source_port_ = 0;
   std::optional<Output> picture_;
   std::unique_ptr<LevelOutput> level_;
   std::map<Address, Way> ways_;  ///< By destination.

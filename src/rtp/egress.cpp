@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <fstream>
+#include <sstream>
 
 #include "io/descriptor.h"
 #include "io/patient_saver.h"
@@ -23,7 +24,10 @@ void write_sdp_file(const std::filesystem::path& file, const std::string& text, 
   // Twins on one machine write the same file.
   const std::filesystem::path draft =
       file.string() + "." + std::to_string(static_cast<std::uint32_t>(writer));
-  checked((std::ofstream(draft) << text << std::flush) ? 0 : -1, "cannot write " + file.string());
+  std::ostringstream old;
+  if (std::filesystem::is_regular_file(file)) old << std::ifstream(file).rdbuf();
+  checked((std::ofstream(draft) << with_next_version(old.str(), text) << std::flush) ? 0 : -1,
+          "cannot write " + file.string());
   std::filesystem::rename(draft, file);
 }
 

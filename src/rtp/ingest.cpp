@@ -37,6 +37,7 @@ class Reader final : public ServiceLoop {
     std::optional<UdpSocket> socket;
     std::string error;
     std::uint32_t kernel_drops = 0;
+    unsigned joined_on = 0;  ///< As `routed_join` gave it when the socket was opened.
   };
   struct Stream {
     std::shared_ptr<Pairing> pairing;
@@ -131,6 +132,7 @@ class Reader final : public ServiceLoop {
   void open(Stream& stream, std::size_t index) {
     Leg& leg = stream.legs.at(index);
     try {
+      leg.joined_on = routed_join(stream.input->setting().on_leg(index));
       leg.socket = open_input(stream.input->setting().on_leg(index));
       leg.kernel_drops = 0;
       loop().watch(leg.socket->fd(), [this, &stream, index] { read(stream, index); });
@@ -218,7 +220,9 @@ class Reader final : public ServiceLoop {
       const UdpSocket* working = nullptr;
       for (std::size_t index = 0; index < stream.input->setting().legs(); ++index) {
         Leg& leg = stream.legs.at(index);
-        if (leg.socket && leg.socket->has_lost_interface()) leg.socket.reset();
+        const unsigned routed = routed_join(stream.input->setting().on_leg(index));
+        const bool has_moved = routed != 0 && routed != leg.joined_on;
+        if (leg.socket && (has_moved || leg.socket->has_lost_interface())) leg.socket.reset();
         if (!leg.socket) open(stream, index);
         if (!leg.socket) {
           status.alarm("rtp_socket", camera, fmt::format("{}: {}", camera, leg.error));

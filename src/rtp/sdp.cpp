@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <charconv>
 #include <cmath>
 
 #include "rtp/level_output.h"
@@ -134,6 +135,17 @@ double highest_kbps(const Show& show, const VideoFormat& format) {
     if (format_of(camera) == format) mbps = std::max(mbps, camera.mbps);
   }
   return std::ceil(mbps * 1000 * kWithHeaders);
+}
+
+std::string with_next_version(const std::string& old, const std::string& fresh) {
+  // "o=- ID VERSION ..." has the first spaces.
+  const std::size_t begin = fresh.find(' ', fresh.find(' ') + 1) + 1;
+  const std::string head = fresh.substr(0, begin);
+  const std::string rest = fresh.substr(fresh.find(' ', begin));
+  if (!old.starts_with(head)) return fresh;
+  std::uint64_t version = 0;
+  const char* const old_rest = std::from_chars(old.data() + begin, old.data() + old.size(), version).ptr;
+  return head + std::to_string(rest == old_rest ? version : version + 1) + rest;
 }
 
 std::string describe(const Show& show, const framelock::Output& output, const Delivery& delivery,

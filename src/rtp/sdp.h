@@ -16,6 +16,10 @@ inline constexpr std::string_view kRepeatUri = "urn:x-framelock:rtp-hdrext:repea
 std::string describe(const Show& show, const framelock::Output& output, const Delivery& delivery,
                      const std::filesystem::path& file, std::span<const Origin> origins);
 
+/// `fresh`, with the version that it must have to replace `old`: a higher one if anything else differs
+/// (RFC 8866, section 5.2). `old` may be any text.
+std::string with_next_version(const std::string& old, const std::string& fresh);
+
 /// One medium of a session.
 struct SentLayer {
   std::size_t stream = 0;  ///< In Delivery::rtp.

@@ -2,7 +2,9 @@
 
 #include <net/if.h>
 #include <netinet/in.h>
+#include <spdlog/spdlog.h>
 
+#include "io/interfaces.h"
 #include "show/address_kind.h"
 
 namespace framelock::rtp {
@@ -14,6 +16,10 @@ void set_ip_option(const UdpSocket& socket, bool v6, int name, const Value& valu
 }
 
 }  // namespace
+
+unsigned routed_join(const RtpInput& input) {
+  return is_multicast(input.listen) && input.interface.empty() ? routed_interface(input.listen) : 0;
+}
 
 UdpSocket open_input(const RtpInput& input) {
   const bool multicast = is_multicast(input.listen);
@@ -40,11 +46,19 @@ bool share_socket(const RtpInput& one, const RtpInput& other) {
          joined_source(one) == joined_source(other);
 }
 
-UdpSocket open_output(const RtpOutput& output, const Address& source) {
+UdpSocket open_output(const RtpOutput& output, const Address& source) try {
   const bool v6 = source.v6;
-  UdpSocket socket(source, {.interface = output.interface, .broadcast = true, .dscp = output.dscp});
+  UdpSocket socket(source, {.interface = output.interface,
+                            .reuse_address = source.is_set(),
+                            .broadcast = true,
+                            .dscp = output.dscp});
   set_ip_option(socket, v6, v6 ? IPV6_MULTICAST_HOPS : IP_MULTICAST_TTL, output.ttl, "cannot set the TTL");
   return socket;
+} catch (const std::system_error& error) {
+  if (!source.is_set() || error.code() != std::errc::address_in_use) throw;
+  spdlog::warn("another program has {}, so {} is sent from another port than NMOS says", source.to_string(),
+               output.name);
+  return open_output(output, {source.ip, 0, source.v6});
 }
 
 }  // namespace framelock::rtp

@@ -76,8 +76,10 @@ std::optional<Address> parse_address(std::string text, Hosts* hosts) {
 
 bool is_host_name(std::string_view text) {
   constexpr std::size_t kLongest = 253;
-  static const std::regex kName(R"(([a-z0-9][-a-z0-9]*\.)*[a-z][-a-z0-9]*\.?)", std::regex::icase);
-  return text.size() <= kLongest && std::regex_match(text.begin(), text.end(), kName);
+  static const std::regex kName(R"((\w[-\w]*\.)*\w[-\w]*\.?)");
+  static const std::regex kLikeAnAddress(R"((.*\.)?(\d+|0x[0-9a-f]*)\.?|(\d+\.){3}[^.]*)", std::regex::icase);
+  return text.size() <= kLongest && std::regex_match(text.begin(), text.end(), kName) &&
+         !std::regex_match(text.begin(), text.end(), kLikeAnAddress);
 }
 
 }  // namespace framelock

@@ -42,7 +42,8 @@ class Hosts {
 /// these. Throws as `Hosts::find`.
 std::optional<Address> parse_address(std::string text, Hosts* hosts);
 
-/// Letters, digits, hyphens and dots (RFC 1123), and not what could be a mistyped IP address.
+/// Letters, digits, hyphens and dots (RFC 1123), and the underscores of containers' names, but not what could
+/// be a mistyped IP address.
 bool is_host_name(std::string_view text);
 
 }  // namespace framelock

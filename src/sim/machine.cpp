@@ -77,6 +77,8 @@ std::unique_ptr<Observer> Machine::make_observer(WorkerKit& kit) {
                [this](Id camera) { return cameras_off.contains(camera) || free_cameras.contains(camera); }});
 }
 
+void Machine::slew_clock(Duration by, double ppm) { clock_.slew(world_.now(), by, ppm); }
+
 void Machine::set_drift(double ppm) {
   clock_.set_drift(world_.now(), ppm);
   for (Thread& thread : threads_) thread.wake();

@@ -55,6 +55,7 @@ class Machine final : public Host {
   MonoTime now() const;
 
   void step_clock(Duration by) { clock_.step(by); }
+  void slew_clock(Duration by, double ppm);
   void set_drift(double ppm);
   /// Changes the address at which others see it on one path, as a NAT does. The old one goes dead.
   void rebind(Path path, const Address& address);

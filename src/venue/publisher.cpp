@@ -131,7 +131,7 @@ bool Publisher::is_new_by(MonoTime time) const {
 MonoTime Publisher::follow_plan(MonoTime now) {
   if (now < next_plan_) return next_plan_;
   subscriptions_.wake_late(now, now - next_plan_);
-  monitor_.collect();
+  monitor_.collect(now);
   publish_plan(subscriptions_.orders(now));
   if (is_new_by(now)) workers_.wake();  // Otherwise they take up the plan at the next capture.
   first_new_ = kForever;

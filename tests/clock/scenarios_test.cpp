@@ -109,6 +109,26 @@ TEST(Clock, AHostClockStepsOnAir) {
   EXPECT_THAT(rig.watch(20s), StaysWithin(1ms));
 }
 
+TEST(Clock, ATimeDaemonSlewsAHostOnAir) {
+  for (const double ppm : {83'333, 5000, 400}) {
+    ClockRig rig;
+    rig.settle();
+    rig.machine("v1").slew_clock(300ms, ppm);
+    for (sim::Machine* each : rig.machines("london")) each->slew_clock(-300ms, ppm);
+    EXPECT_THAT(rig.watch(20s), StaysWithin(1ms)) << ppm;
+  }
+}
+
+TEST(Clock, KeepsUpWithHostsWhoseDaemonsCorrectBadCrystals) {
+  ClockRig rig;
+  for (sim::Machine* each : rig.machines()) {
+    each->set_drift(-200);
+    each->slew_clock(1h, 200);
+  }
+  rig.settle(40s);
+  EXPECT_THAT(rig.watch(30s), StaysWithin(1ms));
+}
+
 TEST(Clock, AHostTakesUtcForTai) {
   ClockRig rig(with_host_clock_at_v1());
   rig.set_clocks("v1", -37s);
@@ -505,6 +525,14 @@ TEST(HostClock, IsFollowedOverLopsidedPathsWithAnAlarm) {
   rig.settle(1s);
   EXPECT_THAT(rig.watch(10s, "v1"), StaysWithin(10us));
   EXPECT_THAT(rig.alarms("v1", "host_clock"), HasSubstr("still followed"));
+}
+
+TEST(HostClock, IsFollowedExactlyWhateverTheCrystal) {
+  ClockRig rig(with_host_clock_at_v1());
+  rig.machine("v1").set_drift(-50);
+  rig.machine("v1").slew_clock(1h, 50);
+  rig.settle();
+  EXPECT_THAT(rig.watch(10s, "v1"), StaysWithin(10us));
 }
 
 TEST(HostClock, IsDroppedOnceTheProbesProveItWrong) {

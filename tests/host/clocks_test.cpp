@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "io/arrival_clock.h"
+#include "io/crystal_clock.h"
 #include "io/recent_peak.h"
 
 namespace framelock {
@@ -23,6 +24,21 @@ TEST(ArrivalClock, NoPacketIsOlderThanItsSocketsLastEmptyMoment) {
   ArrivalClock clock;
   clock.note_empty({kUptime, kWallAhead});
   EXPECT_EQ(clock.age(kUptime + kWallAhead - 1h, {kUptime + 25ms, kWallAhead + 1h}), 25ms);
+}
+
+TEST(ArrivalClock, ASlewAgesNoPacket) {
+  ArrivalClock clock;
+  clock.note_empty({kUptime, kWallAhead, 1h});
+  EXPECT_EQ(clock.age(kUptime + 13ms + kWallAhead, {kUptime + 26ms, kWallAhead, 1h + 24ms}), 12ms);
+}
+
+TEST(SleepScale, ShortensSleepsOnlyWhileTheKernelsTimersRunSlow) {
+  SleepScale scale;
+  scale.note(kUptime, kUptime);
+  scale.note(kUptime + 120ms, kUptime + 110ms);
+  EXPECT_NEAR(to_ms(scale.timeout(24ms)), 22, 1e-3);
+  scale.note(kUptime + 240ms, kUptime + 240ms);
+  EXPECT_EQ(scale.timeout(24ms), 24ms);
 }
 
 TEST(RecentPeak, StandsForAMinuteHoweverOftenItIsReadAndThenGoes) {

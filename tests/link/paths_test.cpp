@@ -321,6 +321,34 @@ TEST(Paths, AVenueBehindNatDialsOutAndItsPortChanges) {
     EXPECT_EQ(pair.link(kRouter, "v1").paths.at(number).address, outside(number));
 }
 
+TEST(Paths, APeerThatFirstCallsFromALentPortIsFoundAtItsListedOne) {
+  Rig rig;
+  const auto listed = [&](Path path) { return rig.machine(kRouter).config().paths.at(path).address; };
+  bool is_forwarded = false;
+  std::set<Path> called;  // The router's next packet on these is an answer from its listed port.
+  rig.world.tap = [&](const sim::Machine& sender, Address from, const Batch& batch) {
+    Address to = batch.peer;
+    if (to.ip != listed(1).ip && from.ip != listed(1).ip) return true;
+    if (sender.config().name == kRouter) {
+      if (to.ip_string() != "10.1.1.1" || called.erase(batch.path) == 0) from = from.plus(30'000);
+    } else if (std::exchange(to, listed(batch.path)) == listed(batch.path)) {
+      if (!is_forwarded) return false;
+      called.insert(batch.path);
+    }
+    rig.world.inject({from, to, {batch.bytes.begin(), batch.bytes.end()}, batch.packet_bytes});
+    return false;
+  };
+  rig.start(kRouter).active = {id_of("v1")};
+  rig.start("v1").active = {id_of(kRouter)};
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.link("v1", kRouter).paths[1].up);
+  ASSERT_EQ(rig.link("v1", kRouter).paths[1].address, listed(1).plus(30'000));
+  is_forwarded = true;
+  rig.world.run_for(1s);
+  for (Path path = 1; path <= 4; ++path)
+    EXPECT_EQ(rig.link("v1", kRouter).paths.at(path).address, listed(path));
+}
+
 TEST(Paths, InsideASiteOnlyTheLanIsUsed) {
   Rig rig;
   rig.start(kRouter).active = {id_of("london/receiver")};

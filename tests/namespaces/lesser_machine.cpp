@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdint>
 #include <cstdlib>
+#include <ctime>
 #include <string_view>
 
 namespace {
@@ -43,6 +45,16 @@ ssize_t sendmsg(int socket, const msghdr* message, int flags) {
 int epoll_pwait2(int epoll, void* events, int most, const void* timeout, const void* /*signals*/) {
   if (lacks("epoll_pwait2")) return fail(ENOSYS);
   return static_cast<int>(syscall(SYS_epoll_pwait2, epoll, events, most, timeout, nullptr, 0));
+}
+
+// A time daemon that never rests: it slews by a twelfth, forward for a second and then back.
+int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const int result = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+  if (clock != CLOCK_MONOTONIC || !lacks("steady_clock")) return result;
+  constexpr std::int64_t kSecond = 1'000'000'000;
+  const std::int64_t ahead = (time->tv_sec % 2 == 0 ? time->tv_nsec : kSecond - time->tv_nsec) / 12;
+  *time = {time->tv_sec + (time->tv_nsec + ahead) / kSecond, (time->tv_nsec + ahead) % kSecond};
+  return result;
 }
 
 int imb_get_errno(void* /*manager*/) { return lacks("aes") ? ENOTSUP : 0; }

@@ -22,6 +22,9 @@ TEST(NmosFixture, EveryConnectionIsAsItWasTold) {
       Json active = item.value();
       // That release told loopback for a wildcard.
       if (stream.name == "v1/small") active["transport_params"][0]["interface_ip"] = "10.8.0.1";
+      for (Json& leg : active["transport_params"]) {
+        if (stream.is_sender()) leg["source_port"] = 65004;  // That release did not know it.
+      }
       EXPECT_EQ(node.get(node.path(stream.name, "active")), active) << stream.name;
     }
   }

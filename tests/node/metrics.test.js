@@ -72,6 +72,7 @@ describe("monitoring", () => {
       /"kind":"peer_down","subject":"london\/r2"/.test(await (await health()).text()),
     );
     assert.equal((await health()).status, 503);
+    assert.equal((await show.scrape("london/r1", "/live")).status, 200);
     promtool(["check", "metrics"], await (await show.scrape("london/r1")).text());
     show.start("london/r2");
     await eventually(async () => (await show.scrape("london/desk", "/health")).status === 200);

@@ -262,6 +262,17 @@ describe("panels and lamps", () => {
     assert.match(Buffer.from(panel.heard, "hex").toString("latin1"), /split\/out1 {14}/);
   });
 
+  test("a reload that changes a label tells panels to read the names again", async () => {
+    const panel = new Panel(show.ip);
+    panel.send(framed(0x66, 0, 2));
+    await panel.expect(Buffer.from("World feed").toString("hex"));
+    fs.writeFileSync(show.file, fs.readFileSync(show.file, "utf8").replace("World feed", "Clean feed"));
+    for (const name of show.roles.keys()) show.signal(name, "SIGHUP");
+    await panel.expect(framed(0x1e, 0, 0, 0, 1, 0, 0, 3, 15));
+    panel.send(framed(0x66, 0, 2));
+    await panel.expect(Buffer.from("Clean feed").toString("hex"));
+  });
+
   test("a reload that moves the numbers disconnects panels, which then read the new ones", async () => {
     await show.take("world/out4", ["v2/cam96"]);
     await eventually(async () => (await show.output("world/out4")).program[0] === "v2/cam96");

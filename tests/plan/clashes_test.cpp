@@ -39,5 +39,45 @@ TEST(Clashes, TwoOutputsCannotShareAnSdpFile) {
   EXPECT_THAT(mistakes(replaced(shared, "x.sdp", "y.sdp")), IsEmpty());
 }
 
+std::string with_paths(const std::string& one, const std::string& other) {
+  return replaced(small_show(), R"(address = "10.1.1.1:7000")",
+                  fmt::format("path = [{{ {} }}, {{ {} }}]", one, other)) +
+         "[network]\npaths = 2\n";
+}
+
+TEST(Clashes, AWildcardTakesItsPortsAtEveryAddress) {
+  for (const char* other : {R"(bind = "10.1.1.1:7001")", R"(bind = "0.0.0.0:7000", interface = "b")"})
+    EXPECT_THAT(mistakes(with_paths(R"(bind = "0.0.0.0:7000")", other)), ElementsAre(HasSubstr("clashes")));
+  EXPECT_THAT(mistakes(with_paths(R"(bind = "0.0.0.0:7000", interface = "a")",
+                                  R"(bind = "0.0.0.0:7000", interface = "b")")),
+              IsEmpty());
+
+  const std::string apart =
+      replaced(replaced(small_show(), "10.2.1.1:7000\"", "10.2.1.1:7000\"\nmetrics = \"[::]:9100\""),
+               "10.2.1.2:7000\"", "10.2.1.2:7000\"\nmetrics = \"0.0.0.0:9100\"");
+  EXPECT_THAT(mistakes(apart), IsEmpty());
+  EXPECT_THAT(mistakes(replaced(apart, "10.2.1.2:7000", "10.2.1.1:8000")), ElementsAre(HasSubstr("clashes")));
+}
+
+TEST(CheckOfNetworks, FindsWhatNoOtherMachineOrNoKernelWouldUnderstand) {
+  for (const auto& [keys, words] :
+       {std::pair(R"("127.0.0.1:7000")", "is a loopback address"),
+        {R"("239.1.1.1:7000")", "multicast"},
+        {"\"10.2.1.1:7000\"\ninterface = \"eth0.10@eth0\"", R"("eth0.10" may be)"},
+        {"\"10.2.1.1:7000\"\nstore = \"~/x\"", "is not expanded"},
+        {"\"10.2.1.1:7000\"\nstore = \"${DATA}/x\"", "is not expanded"}})
+    EXPECT_THAT(mistakes(replaced(small_show(), R"("10.2.1.1:7000")", keys)), ElementsAre(HasSubstr(words)));
+}
+
+TEST(CheckOfNetworks, WarnsOfPathsThatLeaveByOneCarrier) {
+  const auto warnings = [](const std::string& text) { return examine(*parse_show(text)).warnings; };
+  const auto warns = testing::Contains(HasSubstr("v1: paths 1 and 2 leave by one carrier"));
+  EXPECT_THAT(warnings(with_paths(R"(address = "10.1.1.1:7000")", R"(address = "10.9.1.1:7000")")), warns);
+  const std::string first = R"(bind = "0.0.0.0:7000", interface = "a")";
+  EXPECT_THAT(warnings(with_paths(first, R"(bind = "0.0.0.0:7100", interface = "a")")), warns);
+  EXPECT_THAT(warnings(with_paths(first, R"(bind = "0.0.0.0:7100", interface = "b")")), Not(warns));
+  EXPECT_THAT(warnings(small_show()), Not(warns));
+}
+
 }  // namespace
 }  // namespace framelock

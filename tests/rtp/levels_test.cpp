@@ -383,6 +383,14 @@ TEST_F(DataIn, ASecondTimestampLeavesALateNextFrameItsData) {
   EXPECT_EQ(grains[first + 2], caption);
 }
 
+TEST_F(DataIn, APayloadWithTheInvalidFieldIsIgnored) {
+  const Buffer caption = unnumbered(data_of(1, 73, 5));
+  Buffer invalid = unnumbered(data_of(1, 20, 6));
+  invalid.at(5) = 0x40;
+  ancillary::mark_field(invalid, 1);
+  EXPECT_EQ(ancillary::join(std::vector<Bytes>{caption, invalid}), caption);
+}
+
 TEST_F(DataIn, AFastInsertersSlipLosesNothingAndKeepsTheOrder) {
   input.change("v1/cam1/data", {.format = AncillaryFormat{}, .timing = Timing::kArrival});
   constexpr int kSent = 3000;

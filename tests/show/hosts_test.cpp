@@ -72,5 +72,12 @@ TEST_F(HostNames, AreRememberedWhileTheNameServerIsDownAndFollowItOtherwise) {
   EXPECT_EQ(Hosts(service, second.to_text()).find("anfield").ip_string(), "10.1.2.9");
 }
 
+TEST(HostName, MayBeAContainersButNotAMistypedAddress) {
+  for (const char* name : {"cup_router_1", "3f2a9c01b7de", "r1.5g", "10.0.0.1.example.net"})
+    EXPECT_TRUE(is_host_name(name)) << name;
+  for (const char* name : {"10.0.1", "10.0.0.1x", "0x7f000001", "2130706433", "a..b", "-a", ""})
+    EXPECT_FALSE(is_host_name(name)) << name;
+}
+
 }  // namespace
 }  // namespace framelock

@@ -166,6 +166,26 @@ TEST_F(BackToTheVenue, KnownBugAReturnRidesOutANatThatMovesEveryPath) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(at_venue().repeats, IsEmpty()), "repeats");
 }
 
+TEST_F(BackToTheVenue, AnAlarmNamesAPathWhoseMediaPortsAreShut) {
+  const Address control = machine("london/r1").config().paths.at(2).address;
+  world.tap = [&](const Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    return batch.path != 2 || batch.peer.ip != control.ip || batch.peer == control;
+  };
+  world.run_for(6s);
+  EXPECT_EQ(
+      alarms("v1", "path_blocked"),
+      "Path 2 to london/r1 passes probes, but no media. A firewall or NAT must let in UDP ports 7008 to "
+      "7011 of 10.2.1.1.");
+  for (const char* router : {"london/r1", "london/r2", "london/r3"})
+    EXPECT_EQ(alarms(router, "path_blocked"), "");
+  world.tap = nullptr;
+  world.run_for(1s);
+  EXPECT_EQ(alarms("v1", "path_blocked"), "");
+  world.impair({.site = id_of("v1"), .paths = {2}});
+  world.run_for(6s);
+  EXPECT_EQ(alarms("v1", "path_blocked"), "") << "that is `path_down`";
+}
+
 /// The copy of a keepalive that was lost would be the first to arrive.
 class BackOverCleanPaths : public BackToTheVenue {
  protected:

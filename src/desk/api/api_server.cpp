@@ -5,6 +5,7 @@
 #include "desk/api/api.h"
 #include "desk/api/panels/panels.h"
 #include "desk/api/panels/tally.h"
+#include "io/certificate.h"
 #include "io/priority.h"
 
 namespace framelock {
@@ -36,8 +37,13 @@ struct ApiServer::Parts {
         tally(context, desk) {
     follow_admissions();
     const ApiConfig& config = desk.self().api;
-    http::serve(context.thread, {config.listen, config.certificate, config.private_key, protective_headers()},
-                api);
+    const auto certificate = http::serve(
+        context.thread, {config.listen, config.certificate, config.private_key, protective_headers()}, api);
+    if (certificate) {
+      desk.add_reporter([certificate, &desk](Status& status) {
+        certificate->report(std::time(nullptr), desk.self().name, status);
+      });
+    }
     spdlog::info("operators: {}://{}", config.certificate.empty() ? "http" : "https",
                  config.listen.to_string());
     context.thread.every(kAdmissionsPeriod, [this] { follow_admissions(); });

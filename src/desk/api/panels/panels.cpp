@@ -38,7 +38,7 @@ Panels::Panels(ApiContext& context) : context_(context) {
 
 void Panels::follow_show() {
   const ShowPtr old_show = std::exchange(show_, context_.desk_handle.show());
-  labels_.clear();
+  const auto labels_read = std::exchange(labels_, {});
   sources_.clear();
   for (const Id camera : config().cameras) sources_.emplace(camera, sources_.size());
   destination_numbers_.clear();
@@ -56,8 +56,15 @@ void Panels::follow_show() {
   // A panel reads the names when it connects, and would go on cutting by the old numbers.
   const ApiConfig& was = old_show->nodes.at(context_.self_id).api;
   const bool renumbered = !agree(was.cameras, config().cameras) || !agree(was.outputs, config().outputs);
+  bool renamed = false;
+  for (const auto& [list, labels] : labels_read)
+    renamed |= labels != labels_for({.command = list.first, .name_length = list.second});
   for (const Panel& panel : panels_) {
-    if (renumbered || !accepts(*panel.stream)) panel.stream->close();
+    if (renumbered || !accepts(*panel.stream)) {
+      panel.stream->close();
+    } else if (renamed) {
+      panel.stream->send(swp08::names_updated());
+    }
   }
 }
 

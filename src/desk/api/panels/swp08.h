@@ -46,6 +46,7 @@ enum class Command : std::uint8_t {
   kProtectsDumped = 0x14,
   kDump = 0x15,
   kDumped = 0x17,
+  kNamesUpdated = 0x1e,
   kList = 0x61,
   kSourceNames = 0x64,
   kDestinationNames = 0x66,
@@ -104,6 +105,8 @@ Buffer crosspoint(Command command, const Crosspoint& point, bool extended);
 Buffer dump(const Request& request, const std::vector<std::optional<std::size_t>>& sources);
 /// Each label is padded to the length that was asked for.
 Buffer names(const Request& request, const std::vector<std::string>& labels);
+/// Asks a panel to read the names of sources and destinations again.
+Buffer names_updated();
 Buffer command_list();
 Buffer controller_status();
 

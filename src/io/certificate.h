@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "io/service_thread.h"
+#include "node/channel.h"
+#include "node/status.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace framelock::http {
+
+/// A server's TLS certificate. One that is renewed in the same files is taken up within a second.
+class Certificate {
+ public:
+  /// Throws if the files cannot be used.
+  Certificate(std::filesystem::path chain, std::filesystem::path private_key);
+  ~Certificate() { thread_.stop(); }
+
+  // Any thread may call these.
+  std::shared_ptr<boost::asio::ssl::context> context() const { return loaded_.get()->context; }
+  void report(std::time_t now, const std::string& node, Status& status) const;
+
+ private:
+  struct Loaded {
+    std::shared_ptr<boost::asio::ssl::context> context;
+    std::time_t begins = 0;
+    std::time_t ends = 0;
+  };
+  using FileTimes = std::pair<std::filesystem::file_time_type, std::filesystem::file_time_type>;
+
+  void load_if_changed();
+
+  std::filesystem::path chain_;
+  std::filesystem::path private_key_;
+  std::optional<FileTimes> loaded_times_;
+  Latest<Loaded> loaded_;
+  Latest<std::string> refusal_;  ///< Of files that have changed since.
+  ServiceThread thread_;
+};
+
+}  // namespace framelock::http

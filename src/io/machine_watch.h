@@ -1,0 +1,44 @@
+#pragma once
+
+#include "io/cpu_quota.h"
+#include "io/service_thread.h"
+#include "node/channel.h"
+#include "node/status.h"
+#include "show/show.h"
+
+namespace framelock {
+
+/// Raises alarms where this machine's addresses and routes are not what the node's paths need.
+void report_networks(const Show& show, const NodeConfig& node, Status& status);
+
+/// Tells of a CPU quota, from one reading a second.
+class ThrottleWatch {
+ public:
+  void report(const std::string& node, const std::optional<CpuQuota>& quota, Status& status);
+
+ private:
+  std::optional<CpuQuota> last_;
+  int looks_to_stand_ = 0;
+};
+
+/// Looks once a second at what the machine denies a node. The kernel may be slow to say, so it has a thread.
+class MachineWatch {
+ public:
+  explicit MachineWatch(NodeConfig node);
+  ~MachineWatch() { thread_.stop(); }
+
+  /// Gives what the last look found. The next is by `show`.
+  void report(const ShowPtr& show, Status& status);
+
+ private:
+  void look();
+
+  NodeConfig node_;
+  bool is_real_time_ = false;
+  ThrottleWatch throttle_;
+  Latest<ShowPtr> show_;
+  Latest<Status> found_;
+  ServiceThread thread_;
+};
+
+}  // namespace framelock
