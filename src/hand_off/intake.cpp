@@ -1,5 +1,6 @@
 #include "hand_off/intake.h"
 
+#include "io/interfaces.h"
 #include "rtp/origin.h"
 #include "rtp/sockets.h"
 #include "show/address_kind.h"
@@ -19,7 +20,7 @@ Intake::Intake(const Streams& streams, const Address& listen, std::function<void
   const auto open = [&](const std::vector<Address>& legs) {
     for (std::size_t number = 0; const Address& to : legs) {
       legs_.push_back(
-          {rtp::open_input({.listen = to, .interface = is_multicast(to) ? rtp::interface_with(listen) : ""}),
+          {rtp::open_input({.listen = to, .interface = is_multicast(to) ? interface_with(listen) : ""}),
            stream, number++});
       // It has less right to a core than a gateway has, and so needs more room.
       for (const int option : {SO_RCVBUF, SO_RCVBUFFORCE})

@@ -37,7 +37,9 @@ void PathMonitor::collect(MonoTime now) {
   standstills_.forget_old(node_.timebase().show(now));
   for (const TrafficCount& count : sent_.counts.take()) {
     if (Peer* peer = peer_of(count.peer)) peer->paths[count.path].sent.add(count.interval, count.packets);
+    blocked_.note_sent(now, count.peer, count.path);
   }
+  blocked_.poll(now);
 }
 
 bool PathMonitor::on_report(MonoTime now, const Message& message) {
@@ -56,6 +58,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
   for (auto& [path, traffic] : peer->paths) {
     const auto told = std::ranges::find(report->paths, path, &PathReport::path);
     const PathReport news = told != report->paths.end() ? *told : PathReport{};
+    if (news.packets > 0 || news.next_packets > 0) blocked_.note_arrival(message.from, path);
     if (news.queue) {
       has_filled |= traffic.queue <= kFullQueue && *news.queue > kFillingQueue;
       traffic.queue = std::clamp<Duration>(*news.queue, 0ms, kMaxDelay);
@@ -164,6 +167,7 @@ Room PathMonitor::room(MonoTime now, Id site) const {
 }
 
 void PathMonitor::report(Status& status) const {
+  blocked_.report(status);
   for (const auto& [site, peers] : sites_) {
     for (const auto& [id, peer] : peers) {
       for (const auto& [path, traffic] : peer.paths) {
