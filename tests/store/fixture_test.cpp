@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "io/store.h"
+#include "migration/origins.h"
 #include "schedule/ledger.h"
 #include "support/adopt.h"
 #include "support/as_run.h"
@@ -120,7 +121,8 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
     const Stored stored = SqliteStore(scratch.path(), real_platform(), show_of_the_day()).load(kProduction);
     const Ledger ledger = Ledger::restore(stored).value();
     EXPECT_EQ(stored.papers, Papers{.number = kGeneration.number});
-    ASSERT_EQ(ledger.generation, kGeneration);
+    ASSERT_EQ(migration::with_origin(ledger.generation, 0), kGeneration);
+    EXPECT_NE(ledger.generation, kGeneration) << "it has an origin";
     EXPECT_EQ(ledger.first, kFirst);
     EXPECT_EQ(ledger.next, kFirst + 10);
     EXPECT_EQ(ledger.state.lead, 277ms);
