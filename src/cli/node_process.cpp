@@ -5,6 +5,8 @@
 #include <CLI/Error.hpp>
 
 #include "io/metrics_server.h"
+#include "io/side_thread.h"
+#include "node/versions.h"
 #include "router/router.h"
 #include "show/input_error.h"
 #include "show/secrets.h"
@@ -14,6 +16,9 @@ namespace {
 
 /// Nodes may start in any order, so one that has no version says nothing of it at first.
 constexpr Duration kFirstVersionPatience = 5s;
+
+/// A router waits this long for an edit to be applied at its start. Nothing on air may need the catalogue.
+constexpr Duration kEditPatience = 8s;
 
 /// A router that restarts for a version may then be where nodes on the old one cannot reach it. So it first
 /// gives them time to fetch the new one.
@@ -47,7 +52,7 @@ NodeProcess::NodeProcess(NodeShow& show, const drill::Instruments& instruments, 
 }
 
 NodeSetup NodeProcess::setup(Records& records) {
-  return {show_.show(), config_.id, keyring_, host_, records, show_.identity().key};
+  return {show_.show(), config_.id, keyring_, host_, records, load_identity(*show_.show(), config_).key};
 }
 
 NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rtp::Service*> services) {
@@ -64,6 +69,13 @@ NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rt
     versions_.post(std::move(version));
     wake_main_thread();
   });
+  if (show_.is_edit_pending()) node.versions().edit_awaited_until = platform().now() + kEditPatience;
+  node.versions().on_catalogue_order = [this, &node] {
+    orders_.post(node.show().version);
+    wake_main_thread();
+  };
+  SideThread copier;
+  node.versions().run_aside = std::bind_front(&SideThread::post, &copier);
   host_.start(node, [this](std::exception_ptr failure) {
     failures_.post(std::move(failure));
     kill(getpid(), SIGTERM);
@@ -91,11 +103,14 @@ NodeShow::Step NodeProcess::serve(Node& node) {
   tell_up();
   ask_catalogue(node);
   prepare(*show_.show());
-  while (true) {
+  for (bool awaits_edit = true;;) {
+    if (!show_.is_edit_pending() && std::exchange(awaits_edit, false))
+      node.post([&node](MonoTime now) { node.versions().edit_awaited_until = now; });
     alarms_.publish(show_.alarms(platform().now() - started > kFirstVersionPatience));
     const int signal = sigtimedwait(&signals_, nullptr, &kBetweenLooks);
     if (signal == SIGINT || signal == SIGTERM) return Step::kNone;
     for (const ApplyAnswer& answer : answers_.take()) show_.hear(answer);
+    for (const std::uint64_t version : orders_.take()) show_.order_catalogue(version);
     Step step = Step::kNone;
     if (const auto versions = versions_.take(); !versions.empty())
       step = take_version(node, *versions.back());
@@ -121,7 +136,7 @@ NodeShow::Step NodeProcess::take_version(Node& node, const Version& version) {
 NodeShow::Step NodeProcess::reread(Node& node) {
   const Step step = show_.reread();
   if (step == Step::kReload) use_show(node);
-  if (!reload_bundle()) return Step::kStartAfresh;
+  if (!reload_bundle(node)) return Step::kStartAfresh;
   return step == Step::kReload ? Step::kNone : step;
 }
 
@@ -153,14 +168,16 @@ void NodeProcess::reload_services(const ShowPtr& show) {
   for (rtp::Service* service : services_) service->reload(show);
 }
 
-bool NodeProcess::reload_bundle() try {
+bool NodeProcess::reload_bundle(Node& node) try {
   const Show& show = *show_.show();
-  if (const ShowIdentity identity = load_identity(show, show_.self()); identity.id != show.id) {
+  const ShowIdentity identity = load_identity(show, show_.self());
+  if (identity.id != show.id) {
     if (show.version == 0 || show_.other_show()) return false;
     throw InputError(fmt::format("{}: is for another show; restart {} if that is meant",
                                  find_bundle(show, show_.self()).string(), config_.name));
   }
   keyring_.replace(load_next_bundle(show, show_.self(), keyring_.bundle()));
+  node.post([&node, identity](MonoTime /*now*/) { node.versions().show_key = identity.key; });
   bundle_refusal_.publish({});
   return true;
 } catch (const InputError& error) {

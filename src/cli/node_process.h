@@ -41,7 +41,7 @@ class NodeProcess {
   void tell_up();
   void reload_services(const ShowPtr& show);
   /// False if the bundle is now another show's.
-  bool reload_bundle();
+  bool reload_bundle(Node& node);
   void report(Status& status);
 
   sigset_t signals_ = hold_signals();
@@ -56,6 +56,7 @@ class NodeProcess {
   Mailbox<std::exception_ptr> failures_;
   Mailbox<VersionPtr> versions_;
   Mailbox<ApplyAnswer> answers_;
+  Mailbox<std::uint64_t> orders_;  ///< For the catalogue, each as the version at which it came.
   Latest<std::vector<Alarm>> alarms_;
   Latest<std::string> bundle_refusal_;
 };

@@ -29,7 +29,7 @@ Descriptor lock_directory(const std::filesystem::path& directory) {
 }  // namespace
 
 SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show)
-    : path_(directory / "schedule.db"),
+    : path_(directory / kStoreFileName),
       corrupt_path_(directory / "schedule.db.corrupt"),
       platform_(platform),
       lock_(lock_directory(directory)) {
@@ -43,11 +43,6 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
     set_aside(error);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
-  }
-  // The router may have died after it set the file aside, and before its first save.
-  if (!file_ || (file_->is_new() && std::filesystem::exists(corrupt_path_))) {
-    for (const auto& [id, production] : show.productions) contents_[id].custody = schedule::Custody::kLost;
-    rewrite_ = true;
   }
   records_ = saved_records_;
   look_for_marker();
@@ -113,8 +108,10 @@ void SqliteStore::put(std::string name, std::optional<Buffer> value, std::functi
 }
 
 void SqliteStore::enqueue(Waiting waiting) {
+  // A record may be large, and the control thread needs the lock for each save.
+  std::optional<Buffer> copy = waiting.record ? waiting.record->value : std::nullopt;
   const std::scoped_lock lock(mutex_);
-  if (waiting.record) records_.put(waiting.record->name, waiting.record->value);
+  if (waiting.record) records_.put(waiting.record->name, std::move(copy));
   waiting_.push_back(std::move(waiting));
   changed_.notify_one();
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "migration/as_run.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -15,7 +16,6 @@ std::uint32_t key_of(Id production) { return static_cast<std::uint32_t>(producti
 
 struct Head {
   schedule::Papers papers{};
-  schedule::Custody custody{};
   bool is_copy = false;
 };
 
@@ -69,8 +69,7 @@ std::map<Id, schedule::Stored> StoreFile::read() {
   for (const auto& [production, records] : read_records()) {
     const auto head = decode<Head>(records.front());
     if (!head) throw CorruptStore("a schedule's papers make no sense");
-    schedule::Stored& stored = productions[production] = {
-        .papers = head->papers, .custody = head->custody, .is_copy = head->is_copy};
+    schedule::Stored& stored = productions[production] = {.papers = head->papers, .is_copy = head->is_copy};
     if (std::ssize(records) <= kSnapshotPosition) continue;
     stored.snapshot = records[kSnapshotPosition];
     stored.ticks.assign(records.begin() + kSnapshotPosition + 1, records.end());
@@ -90,6 +89,14 @@ RecordTable StoreFile::read_named() {
   return records;
 }
 
+std::set<Id> StoreFile::old_keys() {
+  std::set<Id> keys;
+  if (version_ == kStoreVersion) return keys;
+  for (const auto& [key, records] : read_records()) keys.insert(key);
+  for (const Id key : migration::old_log_keys()) keys.erase(key);
+  return keys;
+}
+
 void StoreFile::begin() {
   database_.begin();
   // SQLite restarts the log only after a commit, and on a full disk what is left of it may be too little.
@@ -107,7 +114,7 @@ void StoreFile::make_tables() {
 }
 
 void StoreFile::add(Id production, const schedule::Save& save) {
-  put(production, kPapersPosition, encode(Head{save.papers, save.custody, save.is_copy}));
+  put(production, kPapersPosition, encode(Head{save.papers, save.is_copy}));
   if (save.snapshot) {
     database_.execute(fmt::format("DELETE FROM records WHERE production = {} AND position > {}",
                                   key_of(production), kPapersPosition));

@@ -30,7 +30,8 @@ void Mesh::transmit(Path path, const Address& to, Bytes packet) {
   port_.send({path, to, packet, packet.size()});
 }
 
-/// Calls the listed address wherever probes are not already going to it, or getting through elsewhere.
+/// Calls the listed address wherever probes are not already going to it. They may be getting through by a
+/// port that a NAT has lent, but only beside the listed one are the ports for media forwarded.
 MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   const Pace pace = peer.wanted(now);
   if (!pace) return kNever;
@@ -38,8 +39,8 @@ MonoTime Mesh::send_hellos(MonoTime now, Peer& peer) {
   const PeerRun* run = peer.main_run(now);
   for (const Path path : peer.paths) {
     const Address listed = peer.listed_address(path);
-    if (run == nullptr || (!run->ways[path].watch.hearing(now) && peer.address(*run, path) != listed)) {
-      transmit(path, listed, encrypt(peer, {now, {}, Hello{show_->id}}));
+    if (listed.is_set() && (run == nullptr || peer.address(*run, path) != listed)) {
+      transmit(path, listed, encrypt(peer, {now, {}, Hello{show_->id, show_->rate}}));
     }
   }
   // Nodes that start together find each other quickly, but back off, or a slow start would feed on itself.
@@ -103,7 +104,7 @@ void Mesh::note_failed_send(MonoTime now, Path path, const Address& to, std::err
 
 void Mesh::send(MonoTime now, Id to, Topic topic, Buffer body, Haste haste) {
   Peer* peer = find(to);
-  if (peer == nullptr || peer->runs.empty()) {
+  if (peer == nullptr || peer->runs.empty() || peer->would_misread(*peer->main_run(now), topic)) {
     ++counters_.unreachable;
     return;
   }

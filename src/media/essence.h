@@ -7,7 +7,7 @@
 // A sound that was shuffled on its way says after its header where each channel is from.
 //
 // Data: the frame's RFC 8331 payloads, one after another. Each begins with its 8-byte payload header, which
-// gives its length.
+// gives its length. One more byte follows if the frame is partial.
 #pragma once
 
 #include <algorithm>

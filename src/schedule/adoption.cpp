@@ -1,7 +1,5 @@
 #include "schedule/adoption.h"
 
-#include <ranges>
-
 #include "schedule/actions.h"
 #include "show/show.h"
 
@@ -91,11 +89,9 @@ void set_sound_levels(OutputState& output, std::size_t sound_levels) {
 void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, FrameNumber open) {
   // A release that kept no marks has run the very file that is now adopted.
   const std::vector<LevelMark> before =
-      output.marks.size() == output.sound_levels ? std::move(output.marks) : shape.sound;
+      output.marks.size() == output.sound_levels ? output.marks : shape.sound;
   output.marks = shape.sound;
-  const auto places = std::views::iota(std::size_t{0}, before.size());
-  if (!std::ranges::all_of(places,
-                           [&](std::size_t place) { return is_same_level(before, shape.sound, place); })) {
+  if (loses_a_level(before, shape.sound)) {
     output.levels_since = adopt.version;
     const std::size_t layers = output.layers();
     Sweep(output, [&](Level level, Id source) {
@@ -124,16 +120,9 @@ bool is_well_formed(const Adopt& adopt) {
          });
 }
 
-}  // namespace
-
-std::uint64_t Adoption::file_at(FrameNumber frame) const {
-  const auto after = files.upper_bound(frame);
-  return files.empty() ? 0 : (after == files.begin() ? after : std::prev(after))->second;
-}
-
-void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   Adoption& adoption = state.adoption;
-  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
+  adoption.coming.reset();
   state.rate = adopt.rate;
   adoption.version = adopt.version;
   adoption.reviewed.reset();
@@ -143,9 +132,10 @@ void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
 
   std::erase_if(state.outputs, [&](const auto& output) {
     const OutputShape* shape = lookup(adopt.outputs, output.first);
-    return shape == nullptr || shape->initial.size() != output.second.layers();
+    return shape == nullptr || (!shape->initial.empty() && shape->initial.size() != output.second.layers());
   });
   for (const auto& [id, shape] : adopt.outputs) {
+    if (shape.initial.empty()) continue;
     const auto [entry, is_new] = state.outputs.try_emplace(id);
     OutputState& output = entry->second;
     if (is_new) {
@@ -158,10 +148,39 @@ void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   note_adoption(state, adopt);
 }
 
+}  // namespace
+
+std::uint64_t Adoption::file_at(FrameNumber frame) const {
+  const auto after = files.upper_bound(frame);
+  return files.empty() ? 0 : (after == files.begin() ? after : std::prev(after))->second;
+}
+
+bool has_shape(const ScheduleState& state, Id output, const OutputShape& shape) {
+  const OutputState* held = lookup(state.outputs, output);
+  return held != nullptr && held->layers() == shape.initial.size() &&
+         held->sound_levels == shape.sound.size() && held->marks == shape.sound;
+}
+
+void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+  Adoption& adoption = state.adoption;
+  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
+  if (!adopt.instalment) return adopt_whole(state, tick, adopt);
+  if (adopt.instalment->follows != adoption.version ||
+      (adoption.coming && adoption.coming->version > adopt.version))
+    return;
+  Adopt so_far = adopt;
+  if (adoption.coming && adoption.coming->version == adopt.version) {
+    so_far.outputs.merge(adoption.coming->outputs);
+    so_far.sounds.merge(adoption.coming->sounds);
+  }
+  if (so_far.outputs.size() >= adopt.instalment->outputs) return adopt_whole(state, tick, so_far);
+  adoption.coming = std::move(so_far);
+}
+
 void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
   Adoption& adoption = state.adoption;
   if (review.version != adoption.version || adoption.reviewed || !is_frame(review.cold)) return;
-  adoption.reviewed = tick;
+  if (!review.has_more) adoption.reviewed = tick;
   if (!review.objections.empty()) adoption.objections = review.objections;
 
   std::map<Id, std::map<std::pair<Level, Id>, Id>> by_output;

@@ -53,7 +53,9 @@ Id data_on(const Show& show, const Sources& sources) {
   return camera != nullptr && camera->data ? camera->data->flow : Id{};
 }
 
-Followers::Followers(const Show& show, const Production& production) : show_(show) {
+Followers::Followers(const Show& show, const Production& production) : show_(show) { add(show, production); }
+
+void Followers::add(const Show& show, const Production& production) {
   for (const auto& [id, shuffle] : show.shuffles) {
     if (shuffle.production == production.id) standing_.merge(sounds_in(shuffle.channels));
   }

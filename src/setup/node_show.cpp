@@ -53,6 +53,8 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
                                  to_string(version_.show)));
   }
   if (version_.number == 0) version_.file.show_key = identity_.key;
+  if (version_.number == 0 && role == Role::kRouter && !is_founded(show_->secrets))
+    upgrade_guard_.emplace(file, version_.file, home_.node());
   migration::move_old_notes(state_folder(file), *show_, home_.node(), home_.folder());
 
   if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets)))
@@ -134,6 +136,7 @@ NodeShow::Step NodeShow::take(Version version) {
   if (!next->nodes.contains(home_.node()))
     throw InputError(
         fmt::format("{} is not in version {} of the show, and so it stops", name, version_.number));
+  if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
 }
@@ -163,12 +166,15 @@ NodeShow::Step NodeShow::reread() {
   }
 }
 
+void NodeShow::order_catalogue(std::uint64_t version) {
+  if (version == version_.number && wish_.kind() != Wish::Kind::kOrder) wish_.make(Wish::Kind::kOrder);
+}
+
 std::optional<ShowFile> NodeShow::next_request(std::optional<ShowTime> now) {
   // Routers that start a moment later must still see that all had stopped, or they would ask for another
   // file.
   const auto clear_mark = [&] {
-    const bool is_wanted = wish_.kind() == Wish::Kind::kStartOffAir && file_.is_edited();
-    if (!is_wanted && std::exchange(is_marked_stopped_, false)) home_.set_stopped(false);
+    if (!is_edit_pending() && std::exchange(is_marked_stopped_, false)) home_.set_stopped(false);
   };
   clear_mark();
   std::optional<ShowFile> request = wish_.next_request(version_, *show_, now);
@@ -179,33 +185,37 @@ std::optional<ShowFile> NodeShow::next_request(std::optional<ShowTime> now) {
 void NodeShow::hear(const ApplyAnswer& answer) { wish_.hear(answer); }
 
 std::vector<Alarm> NodeShow::alarms(bool is_late) const {
-  std::vector<Alarm> alarms;
+  Status status;
   const std::string& name = self().name;
   if (other_show_) {
-    alarms.push_back(
-        {"other_show", name,
-         fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
-                     "`framelock reset` sets that store aside.",
-                     self().store.string(), to_string(*other_show_), name, to_string(version_.show))});
+    status.alarm(
+        "other_show", name,
+        fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
+                    "`framelock reset` sets that store aside.",
+                    self().store.string(), to_string(*other_show_), name, to_string(version_.show)));
   } else if (!wish_.founding_trouble().empty()) {
-    alarms.push_back({"no_version", name, "The show cannot be founded: " + wish_.founding_trouble()});
+    status.alarm("no_version", name, "The show cannot be founded: " + wish_.founding_trouble());
+  } else if (version_.number == 0 && is_late && wish_.kind() == Wish::Kind::kFound) {
+    status.alarm("no_version", name,
+                 fmt::format("The show is new, and is founded once {}, {} and {} are all running.",
+                             show_->name_of(show_->catalogue[0]), show_->name_of(show_->catalogue[1]),
+                             show_->name_of(show_->catalogue[2])));
   } else if (version_.number == 0 && is_late) {
-    alarms.push_back(
-        {"no_version", name,
-         "No router has given it a version of the show. If the show is new, or every router's disk "
-         "has been lost, `framelock apply --new` founds it."});
+    status.alarm("no_version", name,
+                 "No router has given it a version of the show. If the show is new, or every router's disk "
+                 "has been lost, `framelock apply --new` founds it.");
   }
   if (!wish_.refusal().empty()) {
-    alarms.push_back({"show_refused", name, wish_.refusal()});
+    status.alarm("show_refused", name, wish_.refusal());
   } else if (wish_.kind() == Wish::Kind::kNone && file_.is_edited() && !file_.matches() &&
              !version_.proposed) {
-    alarms.push_back(
-        {"show_differs", name,
-         fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "
-                     "file in force, and `framelock show` prints the one that is.",
-                     file_.path().string(), name, version_.number)});
+    status.alarm(
+        "show_differs", name,
+        fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "
+                    "file in force, and `framelock show` prints the one that is.",
+                    file_.path().string(), name, version_.number));
   }
-  return alarms;
+  return status.alarms;
 }
 
 }  // namespace framelock

@@ -321,6 +321,34 @@ TEST(Paths, AVenueBehindNatDialsOutAndItsPortChanges) {
     EXPECT_EQ(pair.link(kRouter, "v1").paths.at(number).address, outside(number));
 }
 
+TEST(Paths, APeerThatFirstCallsFromALentPortIsFoundAtItsListedOne) {
+  Rig rig;
+  const auto listed = [&](Path path) { return rig.machine(kRouter).config().paths.at(path).address; };
+  bool is_forwarded = false;
+  std::set<Path> called;  // The router's next packet on these is an answer from its listed port.
+  rig.world.tap = [&](const sim::Machine& sender, Address from, const Batch& batch) {
+    Address to = batch.peer;
+    if (to.ip != listed(1).ip && from.ip != listed(1).ip) return true;
+    if (sender.config().name == kRouter) {
+      if (to.ip_string() != "10.1.1.1" || called.erase(batch.path) == 0) from = from.plus(30'000);
+    } else if (std::exchange(to, listed(batch.path)) == listed(batch.path)) {
+      if (!is_forwarded) return false;
+      called.insert(batch.path);
+    }
+    rig.world.inject({from, to, {batch.bytes.begin(), batch.bytes.end()}, batch.packet_bytes});
+    return false;
+  };
+  rig.start(kRouter).active = {id_of("v1")};
+  rig.start("v1").active = {id_of(kRouter)};
+  rig.world.run_for(2s);
+  ASSERT_TRUE(rig.link("v1", kRouter).paths[1].up);
+  ASSERT_EQ(rig.link("v1", kRouter).paths[1].address, listed(1).plus(30'000));
+  is_forwarded = true;
+  rig.world.run_for(1s);
+  for (Path path = 1; path <= 4; ++path)
+    EXPECT_EQ(rig.link("v1", kRouter).paths.at(path).address, listed(path));
+}
+
 TEST(Paths, InsideASiteOnlyTheLanIsUsed) {
   Rig rig;
   rig.start(kRouter).active = {id_of("london/receiver")};
@@ -332,14 +360,37 @@ TEST(Paths, InsideASiteOnlyTheLanIsUsed) {
   EXPECT_LT(link.delay, 1ms);
 }
 
+TEST(Paths, NoCommandOrViewPassesUntilBothEndsHaveRestartedForANewRate) {
+  const std::string desk = "london/desk";
+  for (const auto& [first, second] : {std::pair<std::string, std::string>(desk, kRouter), {kRouter, desk}}) {
+    Rig rig;
+    const ShowPtr slower = parse_show(rig_show() + "[video]\nfps = 25\n");
+    const auto passed_after_restart_of = [&](const std::string& node, const std::string& peer) {
+      rig.machine(node).start<BareNode>(slower).active = {id_of(peer)};
+      rig.world.run_for(1s);
+      rig.send(desk, kRouter, Topic::kCommand);
+      rig.send(kRouter, desk, Topic::kView);
+      rig.world.run_for(1s);
+      EXPECT_TRUE(rig.link(node, peer).up);
+      return rig.node(desk).inbox.size() + rig.node(kRouter).inbox.size();
+    };
+    rig.start(first).active = {id_of(second)};
+    rig.start(second).active = {id_of(first)};
+    rig.world.run_for(1s);
+    EXPECT_EQ(passed_after_restart_of(first, second), 0);
+    EXPECT_EQ(passed_after_restart_of(second, first), 2);
+  }
+}
+
 TEST(Paths, NodesWithDifferentShowFilesSaySoUntilBothHaveReloaded) {
   Pair pair(Attention::kIdle);
   const ShowPtr next = parse_show(replaced(rig_show(), "outputs = 3", "outputs = 4"));
-  pair.node("v1").reload(next);
-  pair.world.run_for(6s);
-  EXPECT_THAT(pair.alarms(kRouter, "show_differs"), HasSubstr("v1 runs another file as version 0"));
+  pair.machine(kRouter).reload(*pair.show);
+  pair.machine("v1").reload(*next);
+  pair.world.run_for(3s);
+  EXPECT_THAT(pair.alarms(kRouter, "show_differs"), HasSubstr("v1 runs another file as version 2"));
   EXPECT_THAT(pair.alarms("v1", "show_differs"), HasSubstr(kRouter));
-  pair.node(kRouter).reload(next);
+  pair.node(kRouter).reload(pair.node("v1").shared_show());
   pair.world.run_for(3s);
   EXPECT_EQ(pair.alarms(kRouter, "show_differs") + pair.alarms("v1", "show_differs"), "");
 }

@@ -174,7 +174,7 @@ TEST(Commands, TwoEmptyDisksWaitForAnOrder) {
   studio.cluster.apply(id_of("a/desk"), studio.desk().version()->file.text, Insistence::kOrderCatalogue,
                        [](const ApplyAnswer& /*answer*/) {});
   studio.desk().post([&](MonoTime now) { studio.desk().order_start(now, kHome); });
-  EXPECT_EQ(studio.shown(studio.leaving_in(3s)), "v1/cam2");
+  EXPECT_EQ(studio.shown(studio.leaving_in(2s)), "v1/cam2");
 }
 
 TEST(Commands, ScheduleThatWrongClocksLeftInTheFutureRaisesAnAlarm) {
@@ -222,6 +222,18 @@ TEST(Views, AreLiveOnlyWhileTheScheduleRuns) {
               testing::Contains(testing::Field(&Alarm::kind, "schedule_stalled")));
   studio.world.run_for(5s);
   EXPECT_TRUE(studio.view().live);
+}
+
+TEST(Views, LapseASecondAfterTheLastTickThoughARouterStillAnswers) {
+  for (int late_ms = 0; late_ms < 200; late_ms += 50) {
+    Studio studio(
+        fmt::format(R"({{ at_s = 1.{:03}, for_s = 6, do = "kill", node = ["a/r1", "a/r2"] }})", late_ms));
+    const auto is_live = [&] { return studio.desk().shared_views().get()->at(kHome).live; };
+    studio.world.run_until([&] { return studio.cluster.machine(id_of("a/r1")).node() == nullptr; }, 3s);
+    EXPECT_TRUE(is_live());
+    studio.world.run_for(1s + 2 * studio.show->rate.period());
+    EXPECT_FALSE(is_live()) << late_ms;
+  }
 }
 
 TEST(Desk, NamesAMistakeAndSendsNothing) {
