@@ -87,6 +87,7 @@ export class Gallery {
     this.#multiviewer.arrange(
       cameras,
       cameras.filter((camera) => !offered.includes(camera)),
+      this.#desk.show?.cameras ?? [],
     );
 
     const monitored = output

@@ -22,7 +22,7 @@ export const HAND_OFF_METRICS = [
 export function showHandOffs({ nodes, alarms }) {
   const rows = nodes.flatMap(({ name: node, metrics }) =>
     metrics
-      .filter(({ name }) => name === "sidecar_up")
+      .filter(({ name, labels }) => name === "sidecar_up" && labels.kind === "hand_off")
       .map(({ labels: { sidecar }, value: isUp }) => {
         const valueOf = (/** @type {string} */ wanted) =>
           metrics.find(({ name, labels }) => name === wanted && labels.sidecar === sidecar)?.value;

@@ -24,13 +24,22 @@ export class Multiviewer {
    * A camera that the production cannot have keeps its place, so that the others keep their keys.
    * @param {string[]} cameras
    * @param {string[]} absent
+   * @param {{name: string, late_ms?: number}[]} all The show's cameras.
    */
-  arrange(cameras, absent) {
+  arrange(cameras, absent, all) {
+    const late = Object.fromEntries(
+      all.filter(({ late_ms }) => late_ms).map(({ name, late_ms }) => [name, late_ms]),
+    );
     const grid = byId("tiles");
-    refill(grid, [cameras, absent], () => {
+    refill(grid, [cameras, absent, late], () => {
       this.#tiles = new Map(
         cameras.map((camera, place) => [camera, this.#makeTile(camera, place, absent.includes(camera))]),
       );
+      for (const [camera, { button }] of this.#tiles)
+        if (late[camera])
+          button
+            .querySelector(".caption kbd")
+            ?.before(make("small", { className: "warning" }, `${late[camera]} ms LATE`));
       grid.classList.toggle(
         "one-venue",
         new Set(cameras.map((camera) => splitName(camera)[0])).size === 1 && cameras.length > 12,

@@ -11,7 +11,7 @@ export interface Show {
   desk: string;
   hub: string;
   rate: { frames: number; seconds: number };
-  cameras: { name: string; id: string; venue: string }[];
+  cameras: { name: string; id: string; venue: string; late_ms?: number }[];
   sounds: { name: string; id: string; venue: string; format: string }[];
   productions: Production[];
 }

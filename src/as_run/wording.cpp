@@ -100,7 +100,13 @@ AsRun Wording::word(const Production& production, const NumberedRow& numbered) c
     return NameOfTheDay{id, other != shows_.end() ? (*other)->name_of(id) : ""};
   };
   row.output = named(numbered.output);
-  for (const Id camera : std::span(numbered.sources).first(layers)) row.sources.push_back(named(camera));
+  for (const Id camera : std::span(numbered.sources).first(layers)) {
+    row.sources.push_back(named(camera));
+    const Camera* config = lookup(show.cameras, camera);
+    const auto* source = config != nullptr ? std::get_if<RtpSource>(&config->source) : nullptr;
+    if (source != nullptr && source->late > 0s)
+      row.sources.back().name += " [" + std::to_string(source->late / 1ms) + " ms late]";
+  }
   for (; output != nullptr && row.sound_levels < output->sound.size(); ++row.sound_levels) {
     const Id sound = sound_on(show, *output, numbered.sources, row.sound_levels);
     row.sources.push_back(sound != Id{} ? named(sound) : NameOfTheDay{sound, std::string(kSilenceName)});

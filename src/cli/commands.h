@@ -30,6 +30,7 @@ void order_start(const DeskClient& desk, const std::string& production, bool as_
 // Running nodes.
 void add_nodes(CLI::App& app);
 void add_hand_off(CLI::App& app);
+void add_srt_in(CLI::App& app);
 
 // Operating.
 void add_take(CLI::App& app);

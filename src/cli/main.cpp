@@ -41,6 +41,7 @@ int run(int argc, char** argv) {
   // Running nodes.
   add_nodes(app);
   add_hand_off(app);
+  add_srt_in(app);
 
   // Operating.
   add_take(app);

@@ -49,7 +49,8 @@ Step run_venue(NodeShow& show, const Platform& /*platform*/, const OpenProcess& 
   rtp::Ingest ingest(process->service_setup(), venue, venue.shared_timebase(),
                      std::bind_front(&proxy::Proxies::offer, &proxies), show.home().folder());
   Historian historian(venue, show.follows_crash(), show.home().folder());
-  const Step step = process->run(venue, &historian, {&ingest, &proxies});
+  sidecar::Supervisor supervisor(process->service_setup());
+  const Step step = process->run(venue, &historian, {&ingest, &proxies, &supervisor});
   venue.darken_tally();
   return step;
 }

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "hand_off/encoder.h"
 #include "hand_off/ffmpeg_command.h"
+#include "hand_off/matroska.h"
 #include "hand_off/tr07.h"
-#include "show/private_file.h"
+#include "sidecar/ffmpeg.h"
 
 namespace framelock::hand_off {
 namespace {
@@ -41,10 +41,11 @@ Readings Courier::readings() const {
 }
 
 void Courier::run(const std::stop_token& stop) try {
-  order_.is_untouched ? Tr07Muxer::check(streams_) : check_encodable(streams_, list_codecs());
+  order_.is_untouched ? Tr07Muxer::check(streams_) : check_encodable(streams_, sidecar::list_codecs());
   if (!order_.srt) return send_encoded(nullptr, stop);
   while (!stop.stop_requested()) {
-    if (const auto call = find_taker(stop)) {
+    if (const auto call = sidecar::make_call(*order_.srt, order_.passphrase_file, stop,
+                                             std::bind_front(&Courier::say, this))) {
       spdlog::info("sending to {}", call->peer());
       order_.is_untouched ? send_untouched(*call, stop) : send_encoded(call.get(), stop);
       say(fmt::format("the call with {} has ended", call->peer()));
@@ -55,20 +56,6 @@ void Courier::run(const std::stop_token& stop) try {
 } catch (const std::exception&) {
   const std::scoped_lock lock(mutex_);
   failure_ = std::current_exception();
-}
-
-std::unique_ptr<SrtCall> Courier::find_taker(const std::stop_token& stop) try {
-  SrtUrl url = order_.srt.value();
-  if (!order_.passphrase_file.empty()) {
-    const std::string text = read_private_file(order_.passphrase_file);
-    url.set_passphrase(text.substr(0, text.find_first_of("\r\n")));
-  }
-  if (url.mode == SrtUrl::Mode::kListener)
-    say(fmt::format("nobody {}calls {}", url.passphrase.empty() ? "" : "with its passphrase ", url.place()));
-  return std::make_unique<SrtCall>(url, stop);
-} catch (const std::exception& error) {
-  say(error.what());
-  return nullptr;
 }
 
 /// Each frame is spread over most of its period, since a line that carries the mean rate may not take a
@@ -88,11 +75,20 @@ void Courier::send_untouched(const SrtCall& call, const std::stop_token& stop) {
 }
 
 void Courier::send_encoded(const SrtCall* call, const std::stop_token& stop) {
-  Encoder encoder(streams_, order_.video_rate, call != nullptr ? Encoder::kToSink : order_.other_url,
-                  [&](Bytes stream) {
-                    if (call != nullptr) send(*call, stream);
-                  });
-  for_each_frame(call, stop, [&](const Frame& frame, bool /*is_behind*/) { encoder.add(frame, stop); });
+  const auto send_packets = [&](Bytes stream) {
+    const std::size_t whole = stream.size() - stream.size() % TransportStream::kPacketBytes;
+    send(*call, stream.first(whole));
+    return whole;
+  };
+  sidecar::Ffmpeg ffmpeg(
+      ffmpeg_command(streams_, order_.video_rate, call != nullptr ? "pipe:1" : order_.other_url),
+      call != nullptr ? sidecar::Ffmpeg::Sink(send_packets) : nullptr);
+  Buffer bytes = matroska_header(streams_);
+  ffmpeg.write(bytes, stop);
+  for_each_frame(call, stop, [&](const Frame& frame, bool /*is_behind*/) {
+    write_matroska(streams_, frame, bytes);
+    ffmpeg.write(bytes, stop);
+  });
 }
 
 void Courier::for_each_frame(const SrtCall* call, const std::stop_token& stop,

@@ -37,8 +37,6 @@ class Courier {
 
  private:
   void run(const std::stop_token& stop);
-  /// Null if there is none yet.
-  std::unique_ptr<sidecar::SrtCall> find_taker(const std::stop_token& stop);
   void send_untouched(const sidecar::SrtCall& call, const std::stop_token& stop);
   /// `call` is null for `other_url`.
   void send_encoded(const sidecar::SrtCall* call, const std::stop_token& stop);

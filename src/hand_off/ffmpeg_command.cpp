@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <map>
-#include <sstream>
 
 #include "show/input_error.h"
+#include "sidecar/ffmpeg.h"
 
 namespace framelock::hand_off {
 namespace {
+
+using sidecar::has_line;
 
 constexpr int kKbpsPerChannel = 128;
 
@@ -52,14 +54,6 @@ std::string picture_filter(const VideoFormat& format) {
                       ":in_color_matrix={0}:out_color_matrix={0}:out_range=tv,format=yuv420p,"
                       "setparams=color_primaries={0}:color_trc={1}:colorspace={2}",
                       primaries, transfer, is_wide ? "bt2020nc" : primaries);
-}
-
-bool has_line(const std::string& codecs, std::string_view start, std::string_view word) {
-  std::istringstream lines(codecs);
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with(start) && line.find(word) != std::string::npos) return true;
-  }
-  return false;
 }
 
 }  // namespace

@@ -9,16 +9,6 @@ namespace {
 constexpr std::size_t kMaxHandOffs = 16;
 constexpr Address kLoopback{{127, 0, 0, 1}};
 
-std::string read_url(const Setting& setting) try {
-  const SrtUrl url = SrtUrl::parse(setting.text());
-  if (!url.passphrase.empty())
-    setting.fail("every node holds the show file, so put the passphrase in a `passphrase_file`");
-  if (!url.unknown.empty()) setting.fail(fmt::format("it has no option \"{}\"", url.unknown.front()));
-  return setting.text();
-} catch (const std::invalid_argument& error) {
-  setting.fail(error.what());
-}
-
 const NodeConfig& read_receiver(const Show& show, const Setting& name, const Output& output) {
   const NodeConfig& first = show.nodes.at(output.deliveries.front().receiver);
   if (!name && output.deliveries.size() == first.with_twin().size())
@@ -77,7 +67,7 @@ HandOff read_hand_off(Draft& draft, const Setting& table, const Output& output) 
   HandOff hand_off{
       .name = output.name + "/" + name,
       .receiver = receiver.id,
-      .url = read_url(table["url"]),
+      .url = read_srt_url(table["url"]),
       .is_untouched = table["video"].choice<bool>({{"jpeg-xs", true}, {"h264", false}}, is_jpeg_xs),
       .mbps = table["mbps"].number(0.1, 1000, 12),
       .listen = receiver.has_twin() ? receiver.paths[kLan].address : kLoopback,

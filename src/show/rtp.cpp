@@ -6,6 +6,7 @@
 
 #include "show/address_kind.h"
 #include "show/draft.h"
+#include "show/srt_url.h"
 
 namespace framelock {
 namespace {
@@ -51,6 +52,30 @@ Address read_sender(const Setting& setting, const Address& listen) {
   return *sender;
 }
 
+Duration read_late(const Setting& table) { return table["late_ms"].milliseconds(0s, kMaxOffset, 0s); }
+
+SrtInput read_srt_input(const Setting& camera, const Setting& venue, const RtpInput& picture) {
+  const Setting table = camera["srt"];
+  const auto& format = std::get<VideoFormat>(picture.format);
+  if (venue["gateway"].list().size() > 1)
+    table.fail("twin gateways cannot share a call, so give this camera a venue with one gateway");
+  for (const Setting& stream : {camera, camera["sound"]}) {
+    if (stream && !is_loopback(stream["rtp"].address()))
+      stream["rtp"].fail(
+          R"(the gateway decodes SRT to this address, so it must be such as "127.0.0.1:5100")");
+    if (stream["timing"].text("arrival") != "arrival")
+      stream["timing"].fail(R"(must be "arrival", since it comes as SRT)");
+  }
+  const bool is_packed_by_ffmpeg = format.sampling == Sampling::k422 && format.depth <= 10;
+  if (format.interlaced || format.colour >= Colour::kBt2020 ||
+      (format.encoding == Encoding::kRaw ? !is_packed_by_ffmpeg : format.sampling == Sampling::kRgb))
+    table.fail(
+        fmt::format("cannot be made into {}: it takes progressive BT.709 or BT.601, as jpeg, jpeg-xs in "
+                    "YCbCr, or raw 4:2:2 of 8 or 10 bits",
+                    format.to_string()));
+  return {read_srt_url(table["url"]), table["passphrase_file"] ? table["passphrase_file"].path() : ""};
+}
+
 }  // namespace
 
 RtpInput read_rtp_input(Draft& draft, const Setting& table, const Setting& venue, RtpInput input) {
@@ -62,7 +87,11 @@ RtpInput read_rtp_input(Draft& draft, const Setting& table, const Setting& venue
   input.ntp_extension = table["ntp_extension"].count(1, 255, input.ntp_extension);
   const bool is_video = std::holds_alternative<VideoFormat>(input.format);
   if (!is_video && input.timing != inherited) input.offset = {};
-  if (input.timing == Timing::kArrival) {
+  if (is_video && table["late_ms"]) {
+    if (input.timing != Timing::kArrival) table["late_ms"].fail(R"(needs timing = "arrival")");
+    const Duration late = read_late(table);
+    input.offset = table["offset_ms"].milliseconds(late, late + kMaxDelay / 2, late) - late;
+  } else if (input.timing == Timing::kArrival) {
     // Nothing else says how late a free-running stream is, unless it is its camera's sound or data.
     const bool has_default = !is_video && inherited == Timing::kArrival;
     input.offset = table["offset_ms"].milliseconds(0s, kMaxDelay / 2,
@@ -117,7 +146,10 @@ bool RtpOutput::sends_the_same_as(RtpOutput other) const {
 RtpSource read_rtp_source(Draft& draft, const Setting& camera, const Setting& venue) {
   RtpSource source;
   source.picture = read_rtp_input(draft, camera, venue,
-                                  {.format = read_program_format(own_or_shared(camera, venue, "format"))});
+                                  {.format = read_program_format(own_or_shared(camera, venue, "format")),
+                                   .timing = camera["srt"] ? Timing::kArrival : Timing::kSt2110});
+  source.late = read_late(camera);
+  if (camera["srt"]) source.srt = read_srt_input(camera, venue, source.picture);
   if (const Setting proxy = camera["proxy"]) {
     RtpInput inherited = source.picture;
     if (inherited.sender) inherited.sender->port = 0;  // The second stream comes from a port of its own.

@@ -66,10 +66,20 @@ struct RtpInput {
   bool operator==(const RtpInput&) const = default;
 };
 
+/// A camera that comes as SRT. A sidecar of its gateway decodes that, and sends the camera's RTP.
+struct SrtInput {
+  std::string url;
+  std::filesystem::path passphrase_file;
+
+  bool operator==(const SrtInput&) const = default;
+};
+
 /// A camera with a real encoder.
 struct RtpSource {
   RtpInput picture;
   std::optional<RtpInput> proxy;  ///< The encoder's second, small stream.
+  std::optional<SrtInput> srt;
+  Duration late{};  ///< Its frames are numbered as if they had been captured this much later.
 
   bool operator==(const RtpSource&) const = default;
 };

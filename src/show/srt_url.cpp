@@ -10,6 +10,8 @@
 #include <sstream>
 #include <stdexcept>
 
+#include "show/setting.h"
+
 namespace framelock {
 namespace {
 
@@ -121,6 +123,16 @@ void SrtUrl::set_passphrase(std::string text) {
 std::string SrtUrl::place() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);
+}
+
+std::string read_srt_url(const Setting& setting) try {
+  const SrtUrl url = SrtUrl::parse(setting.text());
+  if (!url.passphrase.empty())
+    setting.fail("every node holds the show file, so put the passphrase in a `passphrase_file`");
+  if (!url.unknown.empty()) setting.fail(fmt::format("it has no option \"{}\"", url.unknown.front()));
+  return setting.text();
+} catch (const std::invalid_argument& error) {
+  setting.fail(error.what());
 }
 
 }  // namespace framelock

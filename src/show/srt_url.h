@@ -29,4 +29,9 @@ struct SrtUrl {
   std::string place() const;
 };
 
+class Setting;
+
+/// A show file's, which may have no passphrase and no unknown option.
+std::string read_srt_url(const Setting& setting);
+
 }  // namespace framelock

@@ -17,6 +17,20 @@ std::vector<std::string> command_of(const HandOff& hand_off) {
   return command;
 }
 
+std::vector<std::string> command_of(const Show& show, const Camera& camera, const RtpSource& source,
+                                    const SrtInput& srt) {
+  std::vector<std::string> command{"framelock",           "srt-in", "--fps",
+                                   show.rate.to_string(), "--mbps", fmt::format("{}", camera.mbps)};
+  const auto add = [&](std::initializer_list<std::string> words) { command.insert(command.end(), words); };
+  add({"--picture", std::get<VideoFormat>(source.picture.format).to_string(),
+       source.picture.listen.to_string()});
+  if (const Sound* sound = lookup(show.sounds, camera.sound))
+    add({"--sound", sound->format.to_string(), sound->rtp.value().listen.to_string()});
+  if (!srt.passphrase_file.empty()) add({"--passphrase-file", srt.passphrase_file});
+  add({srt.url});
+  return command;
+}
+
 }  // namespace
 
 std::vector<Job> jobs_of(const Show& show, Id node) {
@@ -25,6 +39,11 @@ std::vector<Job> jobs_of(const Show& show, Id node) {
     for (const HandOff& hand_off : output.hand_offs) {
       if (hand_off.receiver == node) jobs.push_back({hand_off.name, command_of(hand_off)});
     }
+  }
+  for (const auto& [id, camera] : show.cameras) {
+    const auto* const source = std::get_if<RtpSource>(&camera.source);
+    if (source != nullptr && source->srt && show.sites.at(camera.venue).gateways.front() == node)
+      jobs.push_back({camera.name, command_of(show, camera, *source, *source->srt), Job::Kind::kInput});
   }
   return jobs;
 }

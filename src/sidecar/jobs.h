@@ -7,8 +7,11 @@
 namespace framelock::sidecar {
 
 struct Job {
+  enum class Kind : std::uint8_t { kHandOff, kInput };
+
   std::string name;                  ///< The subject of its alarms.
   std::vector<std::string> command;  ///< No two jobs have the same. It never meets a shell.
+  Kind kind = Kind::kHandOff;
 };
 
 /// All that the show declares for the node.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "io/udp.h"
+#include "show/private_file.h"
 
 namespace framelock::sidecar {
 namespace {
@@ -135,8 +136,32 @@ bool SrtCall::send(Bytes packet) const {
 SrtCall::Counts SrtCall::counts() const {
   SRT_TRACEBSTATS all{};
   srt_bstats(socket_.id, &all, 0);
-  return {static_cast<std::int64_t>(all.byteSentTotal), all.pktRetransTotal, all.pktSndDropTotal,
-          std::chrono::duration_cast<Duration>(all.msRTT * 1ms)};
+  return {static_cast<std::int64_t>(all.byteSentTotal), all.pktRetransTotal,
+          all.pktSndDropTotal + all.pktRcvDropTotal, std::chrono::duration_cast<Duration>(all.msRTT * 1ms)};
+}
+
+void SrtCall::receive(Buffer& bytes) const {
+  constexpr std::size_t kMostBytes = 1 << 16;
+  std::array<char, SRT_LIVE_MAX_PLSIZE> packet{};
+  bytes.clear();
+  for (int size = 0;
+       bytes.size() < kMostBytes && (size = srt_recv(socket_.id, packet.data(), packet.size())) > 0;)
+    bytes.insert(bytes.end(), packet.begin(), packet.begin() + size);
+}
+
+std::unique_ptr<SrtCall> make_call(SrtUrl url, const std::filesystem::path& passphrase_file,
+                                   const std::stop_token& stop,
+                                   const std::function<void(std::string)>& say) try {
+  if (!passphrase_file.empty()) {
+    const std::string text = read_private_file(passphrase_file);
+    url.set_passphrase(text.substr(0, text.find_first_of("\r\n")));
+  }
+  if (url.mode == SrtUrl::Mode::kListener)
+    say(fmt::format("nobody {}calls {}", url.passphrase.empty() ? "" : "with its passphrase ", url.place()));
+  return std::make_unique<SrtCall>(url, stop);
+} catch (const std::exception& error) {
+  say(error.what());
+  return nullptr;
 }
 
 }  // namespace framelock::sidecar

@@ -1,6 +1,9 @@
 // One SRT connection, made with libsrt.
 #pragma once
 
+#include <filesystem>
+#include <functional>
+#include <memory>
 #include <stop_token>
 
 #include "show/srt_url.h"
@@ -24,7 +27,7 @@ class SrtCall {
   struct Counts {
     std::int64_t sent_bytes = 0;
     std::int64_t resent_packets = 0;
-    std::int64_t dropped_packets = 0;  ///< Too old to be of use before the far end had them.
+    std::int64_t dropped_packets = 0;  ///< Too old to be of use before they had arrived, either way.
     Duration round_trip{};
   };
 
@@ -38,6 +41,8 @@ class SrtCall {
   std::size_t packet_bytes() const { return packet_bytes_; }
   /// Never waits. False if the packet found no room, or no call.
   bool send(Bytes packet) const;
+  /// Replaces `bytes` with some of what has come. Never waits.
+  void receive(Buffer& bytes) const;
   Counts counts() const;
 
  private:
@@ -55,5 +60,10 @@ class SrtCall {
   std::string peer_;
   std::size_t packet_bytes_ = 0;
 };
+
+/// Null if there is then no call, and `say` has been told why. It is also told when a listener begins to
+/// wait. The passphrase is the file's first line, if a file is named.
+std::unique_ptr<SrtCall> make_call(SrtUrl url, const std::filesystem::path& passphrase_file,
+                                   const std::stop_token& stop, const std::function<void(std::string)>& say);
 
 }  // namespace framelock::sidecar

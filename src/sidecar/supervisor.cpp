@@ -30,7 +30,11 @@ class Keeper final : public rtp::ServiceLoop {
     for (const Job& job : jobs_) {
       Process& process = *processes_.at(job.command);
       // A new one may need the ports of one that has yet to end.
-      if (process.has_begun() || retiring_.empty()) process.poll(now, job.name, status);
+      if (!process.has_begun() && !retiring_.empty()) continue;
+      const std::size_t first = status.metrics.size();
+      process.poll(now, job.name, status);
+      for (Metric& metric : std::span(status.metrics).subspan(first))
+        metric.labels["kind"] = job.kind == Job::Kind::kInput ? "srt_in" : "hand_off";
     }
   }
 

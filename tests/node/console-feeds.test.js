@@ -13,7 +13,7 @@ let browser;
 before(async () => {
   show.write({
     venues: {
-      v1: `camera = [{ name = "cam1", rtp = "${show.ip}:5004", ${JPEG} }]
+      v1: `camera = [{ name = "cam1", rtp = "${show.ip}:5004", timing = "arrival", late_ms = 900, ${JPEG} }]
  sound = [{ name = "mix", format = "L24/48000/8", test_tone = true },
  { name = "voice", format = "L16/48000/1", test_tone = true }]`,
     },
@@ -36,6 +36,7 @@ test("the engineer's page lists a hand-off that has no taker, and its alarm", as
 
 test("a level is cut to a shuffle, and the as-run log has its channels, also when the file changes them", async () => {
   const tab = await new Tab(await browser.newPage()).open(`${show.url}/#token=${show.token}`);
+  await tab.says(".tile", "900 ms LATE");
   await tab.says("#levels", /Sound 1 follows.*v1\/mix/);
   await tab.page.click("#levels .level");
   assert.deepEqual(await tab.page.locator("#sounds button").allTextContents(), [

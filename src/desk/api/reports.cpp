@@ -212,6 +212,8 @@ Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& sco
     if (!scope.sees_camera(id)) continue;
     const Camera& camera = show.cameras.at(id);
     cameras.push_back({{"name", camera.name}, {"id", id_text(id)}, {"venue", show.name_of(camera.venue)}});
+    if (const auto* source = std::get_if<RtpSource>(&camera.source); source != nullptr && source->late > 0s)
+      cameras.back()["late_ms"] = to_ms(source->late);
   }
   Json sounds = Json::array();
   std::vector<Id> venues = show.venue_order;

@@ -1,14 +1,13 @@
-#include "hand_off/encoder.h"
+#include "sidecar/ffmpeg.h"
 
 #include <fmt/core.h>
 #include <poll.h>
 
-#include "hand_off/ffmpeg_command.h"
-#include "hand_off/matroska.h"
-#include "hand_off/transport_stream.h"
+#include <sstream>
+
 #include "show/input_error.h"
 
-namespace framelock::hand_off {
+namespace framelock::sidecar {
 namespace {
 
 constexpr Duration kLookEvery = 50ms;
@@ -25,34 +24,33 @@ std::string list_codecs() {
   std::string part(kReadBytes, '\0');
   for (ssize_t size = 0; (size = ::read(pipe.near.get(), part.data(), part.size())) > 0;)
     codecs.append(part, 0, size);
-  if (ffmpeg.wait(Encoder::kPatience) != 0)
+  if (ffmpeg.wait(Ffmpeg::kPatience) != 0)
     throw InputError("cannot run ffmpeg: install it, as by `apt install ffmpeg`");
   return codecs;
 }
 
-Encoder::Encoder(Streams streams, const std::string& video_rate, const std::string& destination,
-                 std::function<void(Bytes)> sink)
-    : streams_(std::move(streams)),
-      ffmpeg_(Child::Wiring{{pipe_.far.get(), destination == kToSink ? pipe_.far.get() : -1, -1}},
-              ffmpeg_command(streams_, video_rate, destination)) {
-  pipe_.far = {};
-  write(matroska_header(streams_), {});
-  reader_ = std::jthread([this, sink = std::move(sink)] { read(sink); });
+bool has_line(const std::string& codecs, std::string_view start, std::string_view word) {
+  std::istringstream lines(codecs);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(start) && line.find(word) != std::string::npos) return true;
+  }
+  return false;
 }
 
-Encoder::~Encoder() {
+Ffmpeg::Ffmpeg(const std::vector<std::string>& command, Sink sink)
+    : ffmpeg_(Child::Wiring{{pipe_.far.get(), sink ? pipe_.far.get() : -1, -1}}, command) {
+  pipe_.far = {};
+  if (sink) reader_ = std::jthread([this, sink = std::move(sink)] { read(sink); });
+}
+
+Ffmpeg::~Ffmpeg() {
   shutdown(pipe_.near.get(), SHUT_WR);
   ffmpeg_.wait(kTimeToFinish);
   shutdown(pipe_.near.get(), SHUT_RD);
 }
 
-void Encoder::add(const Frame& frame, const std::stop_token& stop) {
-  write_matroska(streams_, frame, bytes_);
-  write(bytes_, stop);
-}
-
 /// It counts its waits and not the time, so that a pause of the whole machine is not laid to ffmpeg.
-void Encoder::write(Bytes bytes, const std::stop_token& stop) {
+void Ffmpeg::write(Bytes bytes, const std::stop_token& stop) {
   for (int waits = 0; !bytes.empty() && !stop.stop_requested();) {
     const ssize_t size = send(pipe_.near.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     if (size > 0) {
@@ -69,16 +67,13 @@ void Encoder::write(Bytes bytes, const std::stop_token& stop) {
   }
 }
 
-void Encoder::read(const std::function<void(Bytes)>& sink) const {
-  Buffer bytes(kReadBytes);
-  std::size_t held = 0;
-  for (ssize_t size = 0; (size = ::read(pipe_.near.get(), &bytes[held], bytes.size() - held)) > 0;) {
-    const std::size_t all = held + size;
-    held = all % TransportStream::kPacketBytes;
-    if (held == all) continue;
-    sink(Bytes(bytes).first(all - held));
-    std::ranges::copy(Bytes(bytes).subspan(all - held, held), bytes.begin());
+void Ffmpeg::read(const Sink& sink) const {
+  Buffer part(kReadBytes);
+  Buffer held;
+  for (ssize_t size = 0; (size = ::read(pipe_.near.get(), part.data(), part.size())) > 0;) {
+    held.insert(held.end(), part.begin(), part.begin() + size);
+    held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(sink(held)));
   }
 }
 
-}  // namespace framelock::hand_off
+}  // namespace framelock::sidecar
