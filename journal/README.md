@@ -37,6 +37,10 @@ The last column names what a later entry has replaced.
 | [one-table](one-table.md) | A packet gets one frame or none, at either twin, and what a gateway cannot know. | |
 | [twins-keep-apart](twins-keep-apart.md) | How twins that measure differently send each slice once. | |
 | [twin-receivers](twin-receivers.md) | Who gives two legs their sequence numbers, and when silence is safer than a repeat. | When a twin may repeat, by [twin-receivers-proof](twin-receivers-proof.md). |
+| [catalogue](catalogue.md) | Where the show's file is agreed, how it is signed, and how a production adopts it. | |
+| [settings-by-frame](settings-by-frame.md) | Each frame names the settings by which receivers send it. | |
+| [storm-of-changes](storm-of-changes.md) | Making the simulator of changing shows cheap, and what it found. | |
+| [hundred-issues](hundred-issues.md) | Which known issues the agreed show closed, with their tests. | |
 | [twin-receivers-proof](twin-receivers-proof.md) | A twin sends a frame only on proof that the other leg carries the same. | |
 
 | switching | | replaced |

@@ -31,7 +31,7 @@ A file in the catalogue's own state was also ruled out. A batch must reach a pee
 | `Adopt` lists what is leaving, and the machine names each use | `Adopt`, then `Review`. A router names the uses, from the state and the two files | A router that has skipped a version cannot work out a difference, and a list of all that may stay is 100 kB at 20,000 cameras. One function of a state and a file now gives the verdict, the sweep after a forced file and the log of what was lost. It costs one more lead |
 | The frame is 2 s ahead | The routers wait until each has the version, 3 s at most, and the frame is then the first cold one | With the wait after `Adopt`, one router alone could commit a version and die, and the other two could take no command. And a forced removal would have frozen its output for 2 s |
 | Keep what a version drops until its frame | Not kept | Unless it is forced, nothing that is dropped is in use, followed sounds included. It would have meant merging two shows at every node |
-| Receivers choose by frame too | Only replicas do | A receiver's RTP senders are rebuilt at a reload. So moving an address between sound levels is still refused on air |
+| Receivers choose by frame too | They do for what is in a packet, and not for addresses ([settings-by-frame](settings-by-frame.md)) | So moving an address between sound levels is still refused on air |
 | The applier gets the file on two disks, then commits its hash | Each router vouches in the schedule, and the second makes the version | The machine then holds the rule, and needs no trust in the applier |
 | Any node fetches a version | It fetches parts, 128 KiB at a time | Whole, a 10 MB still would leave a router for 60 nodes at 150 Mbit/s each, beside the pictures, two or three times an apply |
 | An order starts the catalogue from the newest version to be found | It also jumps to the next million | Routers that were cut off may have made version 8 already. With two eighths, nodes would never have converged |
@@ -60,4 +60,25 @@ The applier, and not the catalogue, works out which productions to ask, and sign
   The other way is to let a production's routers draw an era by themselves, but then a hub that is ordered away and its successors could draw the same one.
 - A level's new sound begins a cold cut's time after the version has reached the replicas, and not at once.
 - The catalogue's three routers exchange 20 reports a second, on links that are probed twice a second. It has not been measured on real processes.
-- A router's control thread copies, hashes and checks the signature of a whole file, stills included, at each apply. That has not been measured either, and must be with stills of 16 MiB.
+- Each version is saved whole, stills included, on the thread that saves schedules. Answers wait behind that. It has not been measured.
+- A router keeps the stills of two files. If two files come within one delay, a new still can air that much early.
+
+## Signing the listing
+
+At first the signature covered the file's bytes, and parts were named by XXH3. So any node could make a router fetch 16 files of 256 MiB before one was checked, a part could be made to collide, and a fetched version was not checked at all.
+Now parts are named by SHA-256, and the file's digest is that of its listing. The same change takes the hashing off the control thread. Three runs each, with a still of 16 MiB, on a busy machine:
+
+| work | ms | where it is now done |
+| --- | --- | --- |
+| copying and hashing the file | 18 to 28 | by whoever applies it |
+| putting it together and encoding it for the disk | 83 to 92 | on a side thread |
+| hashing one piece of 128 KiB | 0.11 to 0.14 | control thread |
+| checking the listing's signature | 0.14 to 0.23 | control thread |
+
+The first two had been on the control threads of all three routers at once. Signing versions, and not only files, would stop a router from lying about numbers, but the catalogue makes those without the key.
+
+## A large Adopt
+
+With 500 outputs of 16 levels, each with an address, every `Adopt` listed every shape, by arithmetic about 190 kB. It now leaves out those that the state has, and goes in instalments of 8 kB.
+The guess was that a whole one could never be committed. That was wrong inside a hub: in the simulator the apply that added those outputs took 302 ms whole and 701 ms by instalments, with no repeat either way.
+The runs across three hubs, where a long batch is paced, did not finish in the time that they had. So the instalments rest on the limit for commands, 16 kB a tick, and not on a measured fault.

@@ -18,7 +18,7 @@ constexpr std::array kLastingAlarms{"schedule_", "start_needs_order", "catalogue
 
 class ChangeStorm {
  public:
-  explicit ChangeStorm(std::uint64_t seed) : stage_(seed), is_calm_(seed % 4 == 0) {}
+  explicit ChangeStorm(std::uint64_t seed) : stage_(seed), plot_(plot_of(seed)) {}
 
   ChangeStormOutcome play() {
     World& world = stage_.world;
@@ -33,7 +33,9 @@ class ChangeStorm {
     stage_.every(50ms, 500ms, ends, [this] { operators_.press(); });
     stage_.every(100ms, 2s, ends, [this] { engineer_.change(!is_calm_); });
     if (!is_calm_) begin_faults(ends - 6s);
-    world.run_until(ends + 1s);
+    world.run_until(ends);
+    if (plot_ == Plot::kForcedRemoval) engineer_.remove_in_use(500ms, true);
+    world.run_for(1s);
     world.run_until(faults_.over_at());
     if (recover_by(world.now() + kRecoversWithin + (faults_.are_several_disks_bad() ? kOrdersTake : 0s)))
       operators_.audit();
@@ -49,6 +51,7 @@ class ChangeStorm {
   static constexpr ShowTime kForEver = ShowTime::max();
 
   void begin_faults(ShowTime until) {
+    faults_.open_with(plot_);
     stage_.every(500ms, 500ms, kForEver, [this] { faults_.watch(); });
     stage_.every(500ms, 4s, until, [this] { faults_.break_something(); });
     // An impatient engineer does not wait for the third router.
@@ -112,10 +115,11 @@ class ChangeStorm {
   }
 
   StormStage stage_;
-  bool is_calm_;
+  Plot plot_;
+  bool is_calm_ = plot_ == Plot::kCalm;
   StormOperators operators_{stage_};
   StormEngineer engineer_{stage_, operators_};
-  StormFaults faults_{stage_, operators_, engineer_};
+  StormFaults faults_{stage_, engineer_};
 };
 
 }  // namespace

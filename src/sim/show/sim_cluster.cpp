@@ -118,7 +118,7 @@ void SimCluster::start(SimNode& sim_node) {
       break;
   }
   machine.node()->set_on_version([this, &sim_node](const VersionPtr& /*version*/) {
-    world_.after(from_ms(kReloadWithinMs * chance_.share()),
+    world_.after(from_ms(kReloadWithinMs * chance_.share()) + slow_readers[sim_node.machine.config().id],
                  [this, &sim_node, run = sim_node.machine.runs()] {
                    const Node* node = sim_node.machine.node();
                    if (node != nullptr && sim_node.machine.runs() == run)

@@ -41,6 +41,9 @@ class SimCluster {
   /// Of all the free cameras, so far.
   std::vector<drill::Incident> slips() const;
 
+  /// How much longer these nodes take over each new version, as with large stills.
+  std::map<Id, Duration> slow_readers;
+
   /// Nodes that ended of their own accord, other than a router that another replaced.
   std::vector<std::string> exits;
   /// The longest that a restarted router took to vote in all its productions.

@@ -57,6 +57,12 @@ void StormEngineer::toggle(Id through, const std::string& name, bool is_forced) 
   apply(*node, edition, (edition.lacks.contains(name) ? "no " : "a new ") + name, is_forced);
 }
 
+void StormEngineer::remove_in_use(Duration after, bool is_forced) {
+  const std::string name = stage_.pick(Edition::kComeAndGo);
+  for (int press = 0; press < 3; ++press) operators_.use(id_of(name));
+  stage_.world.after(after, [=, this] { toggle(stage_.desks.back(), name, is_forced); });
+}
+
 void StormEngineer::apply(Node& through, const Edition& edition, const std::string& what, bool is_forced) {
   Engineer& key_holder = stage_.cluster.engineer();
   const VersionPtr version = through.version();
@@ -135,7 +141,7 @@ void StormEngineer::watch() {
     const Edition in_force = Edition::of(*version, *show);
     for (const std::string& name : Edition::of(*version, *show->proposed).lacks) {
       if (in_force.lacks.contains(name) || stage_.chance.happens(0.3)) continue;
-      stage_.world.after(stage_.between(0ms, 400ms), [this, name] { operators_.use(id_of(name)); });
+      stage_.world.after(stage_.between(0ms, 600ms), [this, name] { operators_.use(id_of(name)); });
     }
   }
 }

@@ -14,14 +14,16 @@ class StormEngineer {
   bool found();
   /// Applies a random edit.
   void change(bool may_force);
-  /// Adds or removes one of Edition::kComeAndGo, through that node.
-  void toggle(Id through, const std::string& name, bool is_forced);
+  /// Has operators use something, and a moment later removes it through the furthest desk.
+  void remove_in_use(Duration after, bool is_forced);
   /// Gives each order that a router's alarm asks for. `may_lose` if a disk has lost what it had saved.
   void give_orders(bool may_lose);
   /// Call it often. It shows the checker each new version, and has operators race it.
   void watch();
 
  private:
+  /// Adds or removes one of Edition::kComeAndGo, through that node.
+  void toggle(Id through, const std::string& name, bool is_forced);
   void apply(Node& through, const Edition& edition, const std::string& what, bool is_forced);
   void order_catalogue(Desk& through);
   Edition edition_at(const Node& node) const;

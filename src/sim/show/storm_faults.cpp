@@ -53,15 +53,28 @@ void StormFaults::cut_off(Id hub, Duration lasts) {
   constexpr Duration kNotice = 500ms;
   say("hubs cut off", hub, kNotice + lasts);
   stage_.world.impair({.kind = NetworkEvent::Kind::kCut, .at = kNotice, .lasts = lasts, .site = hub});
-  const std::string name = stage_.pick(Edition::kComeAndGo);
-  operators_.use(id_of(name));
-  stage_.world.after(kNotice, [this, name] { engineer_.toggle(stage_.desks.back(), name, false); });
+  engineer_.remove_in_use(kNotice, false);
 }
 
 void StormFaults::cut_power(Id late_router, Duration lasts) {
   say("power cuts with a late router", late_router, lasts);
   for (const Id node : stage_.nodes)
     stop_for(node, node == late_router ? lasts : stage_.between(0s, std::min<Duration>(lasts, 1s)));
+}
+
+void StormFaults::fill_disk(Id router, Duration lasts) {
+  say("full disks", router, lasts);
+  ++stage_.cluster.disk(router).full;
+  stage_.world.after(lasts, [this, router] { --stage_.cluster.disk(router).full; });
+}
+
+void StormFaults::open_with(Plot plot) {
+  if (plot == Plot::kSilentHub) cut_off(id_of("a"), stage_.between(6s, kLongestFault));
+  if (plot != Plot::kUnsavedVersion) return;
+  const Duration lasts = stage_.between(1s, 3s);
+  stage_.world.after(lasts, [this] { cut_power(stage_.pick(stage_.routers), 1s); });
+  for (const Id router : stage_.routers) fill_disk(router, lasts);
+  engineer_.change(true);
 }
 
 void StormFaults::spoil_disk(Id router, BadDisk how, Duration lasts) {
@@ -118,10 +131,7 @@ void StormFaults::break_something() {
   } else if (kind < 0.5) {
     const double share = stage_.chance.happens(0.5) ? 0.8 : 0;
     for (const Id each : stage_.routers) {
-      if (each != router && !stage_.chance.happens(share)) continue;
-      say("full disks", each, lasts);
-      ++stage_.cluster.disk(each).full;
-      stage_.world.after(lasts, [this, each] { --stage_.cluster.disk(each).full; });
+      if (each == router || stage_.chance.happens(share)) fill_disk(each, lasts);
     }
   } else if (kind < 0.7) {
     cut_power(router, lasts);

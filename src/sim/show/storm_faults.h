@@ -7,9 +7,9 @@ namespace framelock::sim {
 /// What goes wrong in a storm of changes.
 class StormFaults {
  public:
-  StormFaults(StormStage& stage, StormOperators& operators, StormEngineer& engineer)
-      : stage_(stage), operators_(operators), engineer_(engineer) {}
+  StormFaults(StormStage& stage, StormEngineer& engineer) : stage_(stage), engineer_(engineer) {}
 
+  void open_with(Plot plot);
   void break_something();
   /// Call it twice a second.
   void watch();
@@ -28,12 +28,12 @@ class StormFaults {
   void stop_for(Id node, Duration lasts);
   void cut_off(Id hub, Duration lasts);
   void cut_power(Id late_router, Duration lasts);
+  void fill_disk(Id router, Duration lasts);
   /// The router must be stopped.
   void spoil_disk(Id router, BadDisk how, Duration lasts);
   void spoil_disks(Id router, Duration lasts);
 
   StormStage& stage_;
-  StormOperators& operators_;
   StormEngineer& engineer_;
   std::map<Id, int> stops_;
   std::map<Id, Disk::Contents> old_disks_;

@@ -14,8 +14,8 @@ std::string drill_text(std::uint64_t seed) {
       R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
       R"({ name = "a", routers = 3 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })"};
   Chance chance(seed);
-  const auto hubs = chance.below(kHubs.size());
-  const auto delay_ms = 5 + chance.below(60);
+  const auto hubs = plot_of(seed) == Plot::kSilentHub ? kHubs.size() - 1 : chance.below(kHubs.size());
+  const auto delay_ms = 5 + chance.below(110);
   const bool has_sound = chance.happens(0.25);
   return fmt::format(R"(seed = {}
     video = {{ fps = "10", mbps = 0.01, sound_channels = {} }}
@@ -27,6 +27,12 @@ std::string drill_text(std::uint64_t seed) {
 }
 
 }  // namespace
+
+Plot plot_of(std::uint64_t seed) {
+  using enum Plot;
+  return std::array{kCalm, kSilentHub, kUnsavedVersion, kForcedRemoval, kCalm, kNone, kNone, kNone}.at(seed %
+                                                                                                       8);
+}
 
 StormStage::StormStage(std::uint64_t seed) : chance(~seed), drill(drill::parse_drill(drill_text(seed))) {
   world.run_for(250ms);
@@ -41,6 +47,8 @@ StormStage::StormStage(std::uint64_t seed) : chance(~seed), drill(drill::parse_d
     if (node.role == Role::kRouter) routers.push_back(id);
     if (node.role == Role::kDesk) desks.push_back(id);
   }
+  const Id slow = pick(chance.happens(0.7) ? routers : nodes);
+  if (chance.happens(0.6)) cluster.slow_readers[slow] = between(0s, 1500ms);
 }
 
 void StormStage::every(Duration least, Duration most, ShowTime until, const std::function<void()>& job) {

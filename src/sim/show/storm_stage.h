@@ -7,6 +7,10 @@
 
 namespace framelock::sim {
 
+/// The seed's last bits give some shows a plot that chance would seldom draw. Random faults come on top.
+enum class Plot : std::uint8_t { kNone, kCalm, kSilentHub, kUnsavedVersion, kForcedRemoval };
+Plot plot_of(std::uint64_t seed);
+
 /// A small show that has yet to be founded. Its layout is drawn from the seed.
 struct StormStage {
   explicit StormStage(std::uint64_t seed);
