@@ -30,8 +30,9 @@ Six more failures in those 648 were the checker's. It held a breakaway that was 
 
 ## Mutants need plots
 
-With only random draws, 48 shows caught none of `no-review`, `any-version-judges`, `silence-consents` and `versions-spread-before-two-disks`. Each needs two or three things within a second.
+With only random draws, 48 shows caught none of `no-review`, `any-version-judges`, `silence-consents` and `versions-spread-before-two-disks`, and a later 60 caught two of them. Each needs two or three things within a second.
 So three seeds in eight now open or close with a plot, one node may be slow to read versions, and hubs are up to 115 ms apart.
+Six mutants are now hunted by directed tests, which is quicker and does not depend on the draws.
 A mutant that starts empty disks with no order was dropped, as it stopped the founding. `Eras.ThreeLostSchedulesAreNoFirstStart` holds that rule.
 
 ## What it does not check

@@ -117,7 +117,8 @@ def hunt(name: str, build: Path) -> bool:
     command, objects = compiler(build, SOURCE / "cli" if is_show else HERE / simulator)
     if "test" in mutant:
         original = build / "tests/whole_show_test"
-        objects = [each for each in compiler(build, HERE / "whole_show")[1] if "moves_test" in each.name]
+        source = mutant.get("file", "moves_test")
+        objects = [each for each in compiler(build, HERE / "whole_show")[1] if source in each.name]
     with tempfile.TemporaryDirectory() as folder:
         sources = []
         for file, text in edited_files(name).items():

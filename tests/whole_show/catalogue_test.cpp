@@ -75,6 +75,25 @@ TEST(Catalogue, ATakeOfANewCameraLosesNoFrameHoweverLateItsGatewayHasTheVersion)
   }
 }
 
+TEST(Catalogue, FilesThatComeFasterThanTheyAirCostNoFrame) {
+  Studio studio("", R"(, { name = "slow", outputs = 1, delay_ms = 2000 })");
+  const Id output = id_of("slow/out1");
+  studio.world.run_for(3s);
+  const FrameNumber first = studio.show->rate.frame_at(studio.world.now() - 2s);
+  const std::string opening = text_at(studio);
+  const auto apply_at_once = [&](const std::string& text) {
+    const std::uint64_t next = version_at(studio, "a/desk") + 1;
+    begin_apply(studio, text + fmt::format("\n# {}", next), Insistence::kForce);
+    studio.world.run_until([&] { return version_at(studio, "a/desk") == next; }, 5s);
+  };
+  for (int files = 0; files < 8; ++files) apply_at_once(without_camera(opening, 4));
+  apply_at_once(opening);
+  const Take take{{{output, {id_of("v1/cam4")}}}};
+  studio.submit({.operator_name = "anna", .sender = "anna", .production = id_of("slow"), .action = take});
+  studio.world.run_for(4s);
+  EXPECT_EQ(repeats_from(studio, first, output), 0);
+}
+
 TEST(Catalogue, TheFileInForceMakesNoNewVersion) {
   Studio studio;
   const ApplyAnswer answer = apply_text(studio, text_at(studio));
@@ -201,6 +220,22 @@ TEST(Catalogue, AFileThatAddsManyLevelsIsAdoptedByInstalmentsAndCostsNoFrame) {
   EXPECT_EQ(studio.view().view->outputs.size(), 100);
   EXPECT_EQ(studio.shown(studio.press(Take{to(2)}).frame), "v1/cam2");
   EXPECT_EQ(repeats_from(studio, first), 0);
+}
+
+TEST(Catalogue, SpreadsNoVersionThatAPowerCutCouldUndo) {
+  for (Duration lag = 0ms; lag < 250ms; lag += 15ms) {
+    Studio studio;
+    begin_apply(studio, with_camera(text_at(studio), 5));
+    studio.world.run_for(lag);
+    for (const std::string& router : kRouters) studio.cluster.disk(id_of(router)).full = 1;
+    studio.world.run_for(1500ms);
+    stop(studio, kRouters);
+    const std::uint64_t spread = studio.desk().version()->number;
+    if (spread == 1) continue;
+    for (const std::string& router : kRouters) studio.cluster.disk(id_of(router)).full = 0;
+    restart(studio);
+    ASSERT_EQ(version_at(studio, "a/r1"), spread) << to_ms(lag);
+  }
 }
 
 TEST(Catalogue, MakesNoVersionUntilTwoDisksHaveTheFile) {

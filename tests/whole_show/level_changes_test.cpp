@@ -76,6 +76,20 @@ TEST_F(Levels, ANewSoundBeginsOnTheFrameThatTheApplyNamesHoweverLateAReplicaHasI
   }
 }
 
+TEST_F(Levels, OneThatIsAboutToStopFollowingStillFollowsACut) {
+  change_to({kFollows});
+  studio.press(Preview{to(4)});
+  studio.world.run_for(1s);
+  // The routers have the version, and wait for the gateway of its new camera.
+  machine_of(studio, "v1").node()->set_on_version([](const VersionPtr& /*version*/) {});
+  begin_apply(studio, with_camera(with({stands_on(2)}), 5), Insistence::kForce);
+  studio.world.run_for(2s);
+  const FrameNumber first = studio.leaving_in(0s);
+  const FrameNumber cut = studio.press(Take{to(4)}).frame;
+  studio.world.run_for(500ms);
+  EXPECT_THAT(heard(first), ElementsAre(testing::Key(first), testing::Pair(cut, id_of("v1/cam4/sound"))));
+}
+
 TEST_F(Levels, AReplicaThatLacksTheVersionSendsNothingFromItsFrame) {
   const Id replica = studio.show->outputs.at(kOutput).replicas[0];
   studio.cluster.machine(replica).node()->set_on_version([](const VersionPtr& /*version*/) {});

@@ -273,6 +273,7 @@ TEST(OutputRemovalAndALock, AtAboutTheSameTimeNeverBothGoThrough) {
     EXPECT_NE(reason == Reason::kNone, await(studio, answer).result == ApplyResult::kApplied) << to_ms(lag);
     outcomes.insert(reason);
   }
+  outcomes.erase(Reason::kUnknownOutput);  // If the routers have the version before the desk.
   EXPECT_THAT(outcomes, UnorderedElementsAre(Reason::kNone, Reason::kLeaving, Reason::kMalformed));
 }
 

@@ -72,8 +72,11 @@ void StormFaults::open_with(Plot plot) {
   if (plot == Plot::kSilentHub) cut_off(id_of("a"), stage_.between(6s, kLongestFault));
   if (plot != Plot::kUnsavedVersion) return;
   const Duration lasts = stage_.between(1s, 3s);
-  stage_.world.after(lasts, [this] { cut_power(stage_.pick(stage_.routers), 1s); });
-  for (const Id router : stage_.routers) fill_disk(router, lasts);
+  // The file may be on their disks by then, and its version not.
+  stage_.world.after(stage_.between(100ms, 300ms), [this, lasts] {
+    stage_.world.after(lasts, [this] { cut_power(stage_.pick(stage_.routers), 1s); });
+    for (const Id router : stage_.routers) fill_disk(router, lasts);
+  });
   engineer_.change(true);
 }
 
