@@ -35,7 +35,8 @@ All in the whole-show simulator, with hubs 40 ms apart. Moves within a hub, spar
 | That hub started all the same if the new routers were off | It takes seats only from routers. | It makes no start while all its receivers say that they play a later era. |
 | A production that had been added again began afresh when it moved | It had founded its predecessor's era once more, so the catalogue still owed it a first start. | A member ignores the eras of earlier productions. |
 
-The first guess at the second fault was that the leaver goes without sending its last votes. A trace of each commit showed waits of zero instead.
+The first guess at the second fault was that the leaver goes without sending its last votes. A trace of each commit showed waits of zero instead. Its mutant was no longer caught by 16 seeds once other work had
+shifted their timing, so `Budget.ANewRouterInASeat*` holds that rule.
 
 On real processes, in one run each: a move to three other routers gave 1,203 pictures and no repeat. Two routers killed 45 s apart, beside one spare, gave 2,455 and none.
 

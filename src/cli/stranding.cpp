@@ -44,14 +44,14 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
     stranding.productions.push_back(production.name);
     stranding.losses.push_back(
         fmt::format("{} is held by {}, which do not answer, so it moves only by an order, which {}",
-                    production.name, fmt::join(silent, " and "), loss_by_order(silent.size())));
+                    production.name, fmt::join(silent, ", "), loss_by_order(silent.size())));
   }
   const std::set<std::string>& silent = roll.silent_seats[std::string(catalogue::kName)];
   if (silent.size() < 2) return stranding;
   stranding.losses.push_back(fmt::format(
       "the catalogue is held by {}, which do not answer, so it needs an order, which drops any version that "
       "this desk lacks",
-      fmt::join(silent, " and ")));
+      fmt::join(silent, ", ")));
   for (const Id hub : next.hub_order)
     std::ranges::copy_if(next.sites.at(hub).routers, std::back_inserter(others), answers);
   Routers& routers = stranding.catalogue.emplace(next.wanted_catalogue);

@@ -102,7 +102,7 @@ std::vector<Id> Usher::out_of_reach(MonoTime now) const {
 
 bool Usher::is_stranded(MonoTime now) const {
   const auto here = [&](Id router) { return is_here(now, router); };
-  return now > quorum_at_ + kStrandedAfter && !is_running(now) &&
+  return now > quorum_at_ + kStrandedAfter && !is_running(now) && out_of_reach(now).size() >= 2 &&
          std::ranges::count_if(starters_of(*production_, here), here) >= 2;
 }
 

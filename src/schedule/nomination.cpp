@@ -33,7 +33,7 @@ std::optional<Nomination> nominate(const Seats& seats, const PerMember<Presence>
     const auto rank = [&](int place) {
       return std::tuple(owners[place] == Id{}, presence[place], place == index);
     };
-    const int place = std::ranges::max({0, 1, 2}, {}, rank);
+    const int place = std::ranges::max(std::array{0, 1, 2}, {}, rank);
     if (owners[place] == Id{} &&
         (presence[place] != Presence::kHeard || std::ranges::count(presence, Presence::kDead) == 0))
       return Nomination{router, place, router};

@@ -186,5 +186,21 @@ TEST(Machines, GrowWithTheirWork) {
   EXPECT_EQ(machine(60, "london/desk").usual_cores, 2);
 }
 
+TEST(SpareRouter, IsSizedForTheWorkOfOneThatItCouldReplace) {
+  const std::string text = replaced(replaced(small_show(), hub_text("london", 1), hub_text("london", 1, 4)),
+                                    "outputs = 3", "outputs = 60");
+  const auto machine = [](const std::string& file, const char* node) {
+    const ShowPtr show = parse_show(file);
+    return estimate_machines(*show, traffic_range(*show)).at(id_of(node));
+  };
+  const std::string without = text + "spares = []";
+  EXPECT_GE(machine(text, "london/r4").lan.out_mbps, machine(text, "london/r1").lan.out_mbps);
+  EXPECT_GE(machine(text, "london/r4").memory_gb, machine(text, "london/r1").memory_gb);
+  EXPECT_LT(machine(without, "london/r4").lan.out_mbps, machine(text, "london/r1").lan.out_mbps);
+  EXPECT_THAT(examine(*parse_show(text)).warnings,
+              ElementsAre(HasSubstr("spare london/r4 has too few workers")));
+  EXPECT_THAT(examine(*parse_show(without)).warnings, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace framelock

@@ -34,6 +34,14 @@ TEST_F(Budget, OneVerySlowRouterChangesNeitherTheLeadNorTheWaits) {
   EXPECT_TRUE(budget.is_beyond_limit(1));
 }
 
+TEST_F(Budget, ANewRouterInASeatIsWaitedForAtOnceAndNoWaitFallsMeanwhile) {
+  budget.forget_routes();
+  EXPECT_EQ(budget.waits(), (Hops{25ms, 25ms, 25ms}));
+  const Hops longer{25ms, 70ms, 70ms};
+  measure(longer);
+  EXPECT_EQ(budget.allowed(), longer);
+}
+
 TEST_F(Budget, ARouteThatHasGrownForGoodIsWaitedForAgain) {
   const Hops longer{25ms, 70ms, 70ms};
   for (int second = 0; second < 25; ++second) measure(longer, kLead, 1s);

@@ -80,6 +80,18 @@ TEST(Reload, AProductionMovesUnlessAWindowThatIsSetWouldBeTooShortOnTheWay) {
   EXPECT_THAT(verdict(three_hub_show(), with_window(back, 10)), HasSubstr("would come from 80 ms away"));
 }
 
+TEST(Reload, AProductionDoesNotMoveToARouterThatHasTooFewWorkers) {
+  const auto busy = [](int workers) {
+    const std::string hub = hub_text("london", 1, 4) + fmt::format("workers = {}\n", workers);
+    return replaced(
+        replaced(replaced(small_show(), hub_text("london", 1), hub), "outputs = 3", "outputs = 30"),
+        "10.2.1.3:7000\"", "10.2.1.3:7000\"\nworkers = 7");
+  };
+  const std::string moved = R"(routers = ["london/r1", "london/r2", "london/r4"])";
+  EXPECT_THAT(verdict(busy(1), busy(1) + moved), HasSubstr("london/r4 has too few workers for world"));
+  EXPECT_EQ(verdict(busy(8), busy(8) + moved), kAccepted);
+}
+
 TEST(Reload, AVenuesGatewaysChangeOnlyWhileOneOfThemRunsOn) {
   const std::string first = R"({ address = "10.1.1.1:7000" })";
   const std::string second = R"({ address = "10.1.1.2:7000" })";

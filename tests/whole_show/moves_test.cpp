@@ -14,17 +14,18 @@ const Names kOthers{"a/r4", "a/r5", "a/r6"};
 const Names kInB{"b/r1", "b/r2", "b/r3"};
 const Id kOtherOutput = id_of("other/out1");
 
-/// "home" is on a/r1 to a/r3, and has a camera that is not its first, a lock and a booking.
+/// "home" is on a/r1 to a/r3, and has a camera that is not its first, a lock and a booking. Twin receivers
+/// get sound too.
 class Stage {
  public:
-  explicit Stage(int in_a = 6, int in_b = 0, const std::string& more = "", int seed = 1)
+  explicit Stage(int in_a = 6, int in_b = 0, const std::string& more = "", int seed = 1, int receivers = 1)
       : studio(drill::parse_drill(fmt::format(R"(seed = {}
-          video = {{ mbps = 0.1 }}
+          video = {{ mbps = 0.1, sound_channels = {} }}
           venue = [{{ name = "v1", cameras = 4 }}]
-          hub = [{{ name = "a", routers = {} }}, {{ name = "b", routers = {} }}]
+          hub = [{{ name = "a", routers = {}, receivers = {} }}, {{ name = "b", routers = {} }}]
           network = {{ delay_ms = 40, loss = 0 }}
           production = [{{ name = "home", outputs = 3, survive = "router", delay_ms = 300 }}{}])",
-                                              seed, in_a, in_b, more))) {
+                                              seed, receivers - 1, in_a, receivers, in_b, more))) {
     cuts.push_back(studio.press(Take{to(4)}).frame);
     studio.press(Lock{kOutput});
     booking = book(studio, to(3), 2h);
@@ -410,6 +411,27 @@ TEST_F(MovesBetweenHubs, BeginOnceTheWindowIsLongEnough) {
   await_next_seat();
   const drill::Row& last = studio.record.streams.at({kOutput, id_of("a/receiver")}).rows.back();
   EXPECT_GT(last.at - studio.show->rate.capture(last.frame), 368ms);
+}
+
+TEST(MovesBetweenHubsWithTwinReceivers, KeepBothLegsWholeAndInStep) {
+  Stage stage(3, 3, "", 1, 2);
+  for (const Names& routers : {kInB, kRouters}) {
+    stage.apply(stage.on(routers));
+    stage.cut_until(routers);
+    stage.await_seats(routers);
+  }
+  for (const Id flow : stage.studio.show->outputs.at(kOutput).flows()) {
+    std::map<FrameNumber, std::vector<ShowTime>> played;
+    for (const char* twin : {"a/receiver", "a/receiver2"}) {
+      for (const drill::Row& row : stage.studio.record.streams.at({flow, id_of(twin)}).rows) {
+        if (row.picture) played[row.frame].push_back(row.at);
+      }
+    }
+    for (FrameNumber frame = stage.first; frame < stage.studio.leaving_in(-200ms); ++frame) {
+      ASSERT_EQ(played[frame].size(), 2) << frame;
+      ASSERT_LT(abs(played[frame][0] - played[frame][1]), 1ms) << frame;
+    }
+  }
 }
 
 class MovesBetweenHubsUnderCuts : public testing::TestWithParam<int> {};

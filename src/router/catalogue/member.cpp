@@ -89,7 +89,11 @@ void CatalogueMember::add_status(MonoTime now, Status& status) const {
   if (usher_.is_seated()) status.add("catalogue_votes", {}, member_.votes() ? 1 : 0);
   usher_.add_status(now, status);
   if (now <= ran_at_ + kAlarmAfter) return;
-  if (member_.needs_order() || usher_.is_stranded(now)) {
+  if (usher_.is_stranded(now)) {
+    status.alarm("start_needs_order", std::string(catalogue::kName),
+                 "It is held by " + list_names(node_.show(), usher_.out_of_reach(now)) +
+                     ", which do not answer. Start them, or order a start with the show's key.");
+  } else if (member_.needs_order() && usher_.is_seated()) {
     status.alarm(
         "start_needs_order", std::string(catalogue::kName),
         "The catalogue's routers that are here have disks that do not vouch for each other, so the show "

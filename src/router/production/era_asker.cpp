@@ -22,9 +22,6 @@ EraAsker::EraAsker(Node& node, Records& records, schedule::Member& member, const
       id_(production),
       ask_at_(now),
       doubted_since_(now) {
-  // With its schedule dropped, an earlier production of this name would seem never to have used its era.
-  if (const std::uint64_t added = node.show().productions.at(production).added; added > 1)
-    member.hear_of_era(first_era(added) - 1);
   recall_era(records, production, member);
 }
 

@@ -40,6 +40,7 @@ class ChangeStorm {
     if (recover_by(world.now() + kRecoversWithin + (faults_.are_several_disks_bad() ? kOrdersTake : 0s)))
       operators_.audit();
 
+    if (const Node* desk = stage_.node_at(stage_.desks.front())) engineer_.moves().count_spares(desk->show());
     if (is_calm_) check_no_repeats(began);
     std::ranges::copy(stage_.checker.judge(stage_.record, is_calm_), std::back_inserter(complaints));
     for (const std::string& exit : stage_.cluster.exits) complaints.push_back("exit: " + exit);
@@ -51,6 +52,7 @@ class ChangeStorm {
   static constexpr ShowTime kForEver = ShowTime::max();
 
   void begin_faults(ShowTime until) {
+    faults_.begin_long_death();
     faults_.open_with(plot_);
     stage_.every(500ms, 500ms, kForEver, [this] { faults_.watch(); });
     stage_.every(500ms, 4s, until, [this] { faults_.break_something(); });
@@ -70,6 +72,8 @@ class ChangeStorm {
       const Node* node = stage_.node_at(id);
       if (node == nullptr || node->show().version != show.version)
         found.push_back(show.name_of(id) + " lacks the newest version");
+      if (node != nullptr)
+        std::ranges::move(engineer_.moves().unfinished(node->show()), std::back_inserter(found));
       const Status status = stage_.status_of(id);
       for (const Alarm& alarm : status.alarms) {
         const auto is_of_kind = [&](std::string_view kind) { return alarm.kind.starts_with(kind); };

@@ -21,6 +21,9 @@ Edition Edition::of(const Version& version, const Show& show) {
     if (level.follow == Follow::kNothing) edition.sound = level.initial == id_of("v1/cam1/sound") ? 1 : 2;
   }
   for (const auto& [name, bytes] : version.file.stills) edition.slate = bytes.front();
+  if (version.file.text.find("routers = [") == std::string::npos) return edition;
+  for (const auto& [id, production] : show.productions) edition.routers[production.name] = production.wanted;
+  edition.routers["catalogue"] = show.wanted_catalogue;
   return edition;
 }
 
@@ -36,6 +39,13 @@ std::string Edition::text(const StormStage& stage) const {
   text.erase(table, text.find("\n]\n", table) + 3 - table);
 
   const bool fits_in_hub = stage.layout->sites.at(id_of("a")).routers.size() >= 3;
+  const auto placement = [&](std::string_view name, std::string_view otherwise) {
+    const Routers* named = lookup(routers, name);
+    if (named == nullptr) return std::string(otherwise);
+    const auto router = [&](std::size_t place) { return stage.layout->name_of(named->at(place)); };
+    return fmt::format(R"(routers = ["{}", "{}", "{}"])", router(0), router(1), router(2));
+  };
+  text += fmt::format("\n[catalogue]\n{}\n", placement("catalogue", ""));
   const auto add_production = [&](std::string_view name, bool spans_hubs) {
     // No fault lasts until a fallback, so the bars air only when they are taken.
     text += fmt::format(R"(
@@ -43,12 +53,13 @@ std::string Edition::text(const StormStage& stage) const {
 name = "{}"
 hub = "a"
 deliver = "a"
-survive = "{}"
+{}
 delay_ms = 600
 fallback = [{}]
 fallback_after_ms = 60000
 )",
-                        name, spans_hubs ? "hub" : "router", lacks.contains("still/bars") ? "" : R"("bars")");
+                        name, placement(name, spans_hubs ? R"(survive = "hub")" : R"(survive = "router")"),
+                        lacks.contains("still/bars") ? "" : R"("bars")");
   };
   const auto add_output = [&](std::string_view name, int camera, std::string_view levels) {
     text += fmt::format("[[production.output]]\nname = \"{}\"\ninitial = \"v1/cam{}\"\nsound = [{}]\n", name,

@@ -1,6 +1,7 @@
 // The show files of a storm of changes.
 #pragma once
 
+#include "show/seats.h"
 #include "sim/show/storm_stage.h"
 
 namespace framelock::sim {
@@ -15,6 +16,8 @@ struct Edition {
   int sound = 0;
   /// What a picture file is filled with, which only has to travel. With 0 there is none.
   std::uint8_t slate = 0;
+  /// By the name of a production, or of the catalogue. Empty until a file has named any.
+  std::map<std::string, Routers, std::less<>> routers;
 
   static Edition of(const Version& version, const Show& show);
   void toggle(const std::string& name);

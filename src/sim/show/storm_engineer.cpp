@@ -38,7 +38,9 @@ void StormEngineer::change(bool may_force) {
   Node* node = stage_.node_at(through);
   if (node == nullptr) return;
   Edition edition = edition_at(*node);
-  if (stage_.drill.sound_channels > 0 && stage_.chance.happens(0.4)) {
+  if (const std::string move = moves_.draw_move(edition); !move.empty()) {
+    apply(*node, edition, move, is_forced);
+  } else if (stage_.drill.sound_channels > 0 && stage_.chance.happens(0.4)) {
     edition.sound = (edition.sound + 1) % 3;
     apply(*node, edition, fmt::format("sound {}", edition.sound), is_forced);
   } else if (stage_.chance.happens(0.05)) {
@@ -93,7 +95,9 @@ void StormEngineer::give_orders(bool may_lose) {
   std::set<std::string> waiting;
   for (const Id router : stage_.routers) {
     for (const Alarm& alarm : stage_.status_of(router).alarms) {
-      if (alarm.kind == "start_needs_order") waiting.insert(alarm.subject);
+      // Every router comes back, so it abandons none that is only out of reach.
+      if (alarm.kind == "start_needs_order" && !alarm.text.starts_with("It is held by"))
+        waiting.insert(alarm.subject);
     }
   }
   for (const std::string& name : waiting) {

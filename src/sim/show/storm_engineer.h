@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/show/storm_edition.h"
+#include "sim/show/storm_moves.h"
 #include "sim/show/storm_operators.h"
 
 namespace framelock::sim {
@@ -20,6 +20,8 @@ class StormEngineer {
   void give_orders(bool may_lose);
   /// Call it often. It shows the checker each new version, and has operators race it.
   void watch();
+  StormMoves& moves() { return moves_; }
+  const StormMoves& moves() const { return moves_; }
 
  private:
   /// Adds or removes one of Edition::kComeAndGo, through that node.
@@ -30,6 +32,7 @@ class StormEngineer {
 
   StormStage& stage_;
   StormOperators& operators_;
+  StormMoves moves_{stage_};
   std::map<Id, VersionPtr> watched_;
   std::uint64_t raced_ = 1;  ///< The last version that operators have raced.
   /// An order with no answer is given again, as two that differ could give one version two files.

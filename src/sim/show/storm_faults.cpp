@@ -115,6 +115,13 @@ void StormFaults::spoil_disks(Id router, Duration lasts) {
   spoil_disk(spoilt, static_cast<BadDisk>(stage_.chance.below(5)), lasts);
 }
 
+void StormFaults::begin_long_death() {
+  const std::optional<Id> router = engineer_.moves().draw_long_death();
+  if (!router) return;
+  say("routers killed for long", *router, StormMoves::kLongDeath);
+  stop_for(*router, StormMoves::kLongDeath);
+}
+
 void StormFaults::break_something() {
   // With two more faults, no rule can tell that from a power cut (docs/schedule.md).
   if (is_disk_rolled_back_) return;

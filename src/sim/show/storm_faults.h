@@ -11,6 +11,8 @@ class StormFaults {
 
   void open_with(Plot plot);
   void break_something();
+  /// In some shows, kills a router for so long that a spare replaces it.
+  void begin_long_death();
   /// Call it twice a second.
   void watch();
 
