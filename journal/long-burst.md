@@ -34,6 +34,8 @@ This machine is quicker than the one that found the faults: 3.0.0 lost only one 
 The frame in the fourth row was lost as a router stopped, at a load of 84 to 144, and was not traced. Ten minutes, on the build just before the last review, had 241,889 takes, no wrong answer
 and no lost frame. The mean was 19%, and the worst second 39%, as the desk woke. The four scripts that had found the faults passed on that build, in one run each.
 
+With seats and the [numbered log](numbered-log.md#a-cut-is-its-own-row), one run of a minute on eight cores, at a load of about 100, had means of 22% and 22%, a worst second of 38%, and no lost frame or wrong answer.
+
 ## The checksum
 
 | option | why not, or why |

@@ -47,8 +47,9 @@ A survivor now leaves only for a start that can be made: its partner holds a tic
 | storm 5 | A third router with no ticket saw all the promises first, and began its next life before its own promise had left | It waits to hear the generation running |
 | storm 35542 | A newcomer came in two ticks ahead of the only other voter, which was too little behind to be sent a ledger. Neither could move | Sending one when stalled |
 | moves 1481 | Only the router that was losing its seat had saved that the generation ran, and its state was left out | It promises too, as no founder |
+| moves 342 | Only the leaver had saved its own replacement. It promised in the newcomer's place, so the newcomer counted as absent, and stayers that did not vouch waited with all four routers there | The newcomer's offer counts. It does not promise, but the same three would have started without it had the leaver not saved that tick |
 
-None of these lost an answer or split a slot. All four stopped progress.
+None of these lost an answer or split a slot. All five stopped progress.
 
 ## Rules that no search catches
 

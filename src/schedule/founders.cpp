@@ -1,6 +1,7 @@
 #include "schedule/founders.h"
 
 #include <set>
+#include <utility>
 
 #include "schedule/vouching.h"
 
@@ -68,7 +69,9 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
     }
     // A state counts only if its router promises too. Otherwise the report of it could be of any age.
     for (int place = 0; place < kMembers && holders == 2 && !has_come(best.node); ++place) {
-      if (!by_seat[place] || !seat_held(by_seat[place]->terms, *best.ledger)) by_seat[place] = best;
+      if (by_seat[place] && seat_held(by_seat[place]->terms, *best.ledger)) continue;
+      const bool has_its_router_come = std::exchange(by_seat[place], best).has_value();
+      by_seat[place]->stands_in = has_its_router_come;
     }
     if (const std::vector<Offer> come = offers_in(by_seat);
         std::ranges::count(come, best.life, &Offer::life) > 0) {
@@ -87,7 +90,7 @@ bool may_start(std::span<const Offer> gathered, const Point& note) {
   for (const Offer& offer : gathered) {
     const bool is_holder = seat_held(offer.terms, best).has_value();
     if (is_holder) holders.push_back(offer.terms);
-    seats_heard += is_holder || best.state.seats.place_of(offer.node) ? 1 : 0;
+    seats_heard += is_holder || offer.stands_in || best.state.seats.place_of(offer.node) ? 1 : 0;
   }
   return seats_heard == kMembers || do_vouch(note, holders.at(0), holders.at(1));
 }

@@ -14,6 +14,8 @@ struct Offer {
   Starting terms;
   FrameNumber closing = 0;  ///< By its clock.
   const Ledger* ledger = nullptr;
+  bool stands_in =
+      false;  ///< It promises in place of a seat's router, which has offered less, and no ticket.
 };
 
 /// By the places that they would have. It holds no router twice.

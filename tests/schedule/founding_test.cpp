@@ -176,6 +176,23 @@ TEST_F(StartsWithHostClocks, ARestoredShowOutranksWhatFollowedItsBackup) {
   EXPECT_GT(logic(0).ledger().generation, abandoned);
 }
 
+TEST(Founders, ALeaverThatAloneSavedItsReplacementNeedsNoVouchingIfTheNewcomerHasOffered) {
+  Ledger before{.generation = {1, 5}, .next = 1000};
+  for (int place = 0; place < kMembers; ++place)
+    before.state.seats.places[place] = {node_of(place), static_cast<Ticket>(place + 1)};
+  Ledger after = before;
+  after.next = 2000;
+  after.state.seats.places[0] = {node_of(3), Ticket{4}};
+  std::vector<Offer> offers{{node_of(0), {1}, {Ticket{1}}, 0, &after},
+                            {node_of(1), {2}, {Ticket{2}}, 0, &before},
+                            {node_of(2), {3}, {Ticket{3}}, 0, &before}};
+  const auto starts = [&] { return may_start(offers_in(gather_holders(offers, {}).value()), after.point()); };
+  EXPECT_FALSE(starts());
+  const Ledger empty;
+  offers.push_back({.node = node_of(3), .life = {4}, .ledger = &empty});
+  EXPECT_TRUE(starts());
+}
+
 TEST(Vouching, NeedsBothOffersNearTheNoteAndANumberAsHigh) {
   const Point note{.generation = 5, .age = 100s};
   const Starting near{.number = 5, .point = {.age = 95s}};
