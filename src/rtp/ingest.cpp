@@ -37,6 +37,7 @@ class Reader final : public ServiceLoop {
     std::optional<UdpSocket> socket;
     std::string error;
     std::uint32_t kernel_drops = 0;
+    unsigned joined_on = 0;  ///< As `routed_join` gave it when the socket was opened.
   };
   struct Stream {
     std::shared_ptr<Pairing> pairing;
@@ -105,8 +106,7 @@ class Reader final : public ServiceLoop {
         stream.input.emplace(
             camera, key.second, setting, show().rate,
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing);
-        // Data may come too seldom to wait for.
-        if (key.second != Use::kData) stream.input->expect(holders_->of(flow_of(key), setting));
+        stream.input->expect(holders_->of(flow_of(key), setting), holders_->follows_restart());
         if (key.second == Use::kPicture)
           stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
       }
@@ -131,6 +131,7 @@ class Reader final : public ServiceLoop {
   void open(Stream& stream, std::size_t index) {
     Leg& leg = stream.legs.at(index);
     try {
+      leg.joined_on = routed_join(stream.input->setting().on_leg(index));
       leg.socket = open_input(stream.input->setting().on_leg(index));
       leg.kernel_drops = 0;
       loop().watch(leg.socket->fd(), [this, &stream, index] { read(stream, index); });
@@ -218,7 +219,9 @@ class Reader final : public ServiceLoop {
       const UdpSocket* working = nullptr;
       for (std::size_t index = 0; index < stream.input->setting().legs(); ++index) {
         Leg& leg = stream.legs.at(index);
-        if (leg.socket && leg.socket->has_lost_interface()) leg.socket.reset();
+        const unsigned routed = routed_join(stream.input->setting().on_leg(index));
+        const bool has_moved = routed != 0 && routed != leg.joined_on;
+        if (leg.socket && (has_moved || leg.socket->has_lost_interface())) leg.socket.reset();
         if (!leg.socket) open(stream, index);
         if (!leg.socket) {
           status.alarm("rtp_socket", camera, fmt::format("{}: {}", camera, leg.error));
