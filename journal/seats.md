@@ -48,8 +48,9 @@ A survivor now leaves only for a start that can be made: its partner holds a tic
 | storm 35542 | A newcomer came in two ticks ahead of the only other voter, which was too little behind to be sent a ledger. Neither could move | Sending one when stalled |
 | moves 1481 | Only the router that was losing its seat had saved that the generation ran, and its state was left out | It promises too, as no founder |
 | moves 342 | Only the leaver had saved its own replacement. It promised in the newcomer's place, so the newcomer counted as absent, and stayers that did not vouch waited with all four routers there | The newcomer's offer counts. It does not promise, but the same three would have started without it had the leaver not saved that tick |
+| storm 1000036 | An offer from before its ticket was drawn passed for a lost disk, so two founded the era, and one more bad disk needed an order | An offer counts only if it knows of the era |
 
-None of these lost an answer or split a slot. All five stopped progress.
+None of these lost an answer or split a slot. All six stopped progress.
 
 ## Rules that no search catches
 

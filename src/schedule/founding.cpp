@@ -33,14 +33,16 @@ bool has_taken_up(const Caller* caller, const Proposal& proposal) {
   return caller != nullptr && caller->is_starting() && caller->standing.starting->proposal == proposal;
 }
 
-/// An offer counts once its router has heard this life, so that its clock was read after both had stopped.
+/// An offer counts once its router has heard this life, so that its clock was read after both had stopped. It
+/// must know of this era too, or it may be from before its ticket was drawn.
 std::vector<Offer> offers_of(const Founding::Scene& scene) {
   std::vector<Offer> offers{
       {scene.setup.node, scene.mine.life, *scene.mine.starting, *scene.mine.closing, &scene.ledger}};
   for (const Caller* caller : scene.callers.current()) {
     const Standing& theirs = caller->standing;
     const Ledger* ledger = caller->ledger_of(theirs.generation);
-    if (caller->offers() && caller->hears(scene.mine.life) && ledger != nullptr)
+    if (caller->offers() && caller->hears(scene.mine.life) && theirs.era >= scene.mine.era &&
+        ledger != nullptr)
       offers.push_back({caller->node, theirs.life, *theirs.starting, *theirs.closing, ledger});
   }
   return offers;
