@@ -113,3 +113,7 @@ That was one of [four causes](bug-slow-router-at-a-wide-port.md), which are now 
 **The drill of `dead-sources` 2004625** failed one seed of 300, in a build with that pacing, by a late fallback just after the squeeze began. `Fallback.KnownBugIsAsQuickThoughItsVenueIsSqueezedJustThen` forces such a race.
 
 **One of three hubs 400 ms slower.** In 80 runs, no replica in a healthy hub lacked a frame. The 40 that slowed the second hub were not clean: 38 failed on late acknowledgements, which was not traced.
+
+**A cold cut to a camera that had just been let go.** `ColdCuts.AreQuickWhenOneRouter*` began to fail, but its drill fails 13 of 40 seeds on `d0140889`, and then failed 16. A slow cut for want of a hold was suspected, wrongly.
+A run counted as flowing only while its last frame was new. When a backlog filled a hole before frames that were left over, the run grew and stopped flowing, and the take waited on. It now stays flowing, and 10 of 40 fail.
+In the two of those that were traced, left-over frames covered the whole start, so nothing showed that the gateway had heard until the backlog had passed them. A frame that comes twice could show it. That is not built.

@@ -176,7 +176,12 @@ InHand ColdTakes::in_hand(const Wait& wait) const {
 bool ColdTakes::poll(MonoTime now, const Production& production) {
   std::map<CommandKey, InHand> own;
   if (!waits_.empty() && is_replica(node_.show(), production, node_.self().id)) {
-    for (const auto& [key, wait] : waits_) own[wait.name] = in_hand(wait);
+    for (const auto& [key, wait] : waits_) {
+      InHand& run = own[wait.name] = in_hand(wait);
+      // A backlog that has reached frames left over from an earlier use is still flowing.
+      const InHand* before = lookup(told_.at(place_), wait.name);
+      run.is_flowing |= before != nullptr && before->is_flowing && run.end >= before->end;
+    }
   }
   const bool has_heard = std::exchange(has_heard_, false);
   if (own == told_.at(place_)) return has_heard;

@@ -14,7 +14,7 @@ namespace framelock {
 struct InHand {
   FrameNumber first = 0;
   FrameNumber end = 0;
-  bool is_flowing = false;  ///< The last of them came in answer to this take, so the rest are following.
+  bool is_flowing = false;  ///< It has grown in answer to this take, so the rest are following.
 
   bool operator==(const InHand&) const = default;
 };
