@@ -92,11 +92,13 @@ TEST(Fallback, GoesToACameraThatIsShedForWantOfAnother) { expect_while_shed(R"("
 
 /// A router may choose a camera before it hears that the venue has shed it.
 TEST(Fallback, KnownBugIsAsQuickThoughItsVenueIsSqueezedJustThen) {
-  const auto repeats = [](double dies_at_s) {
-    Guarded studio(R"("v1/cam4", "bars")",
-                   off(2, dies_at_s) +
-                       R"({ at_s = 1.5, for_s = 3, do = "limit", site = "v1", mbps = 30, one_way = true })",
-                   {"v1/cam2"}, 40);
+  const auto repeats = [](double dies_at_s, double squeezed_at_s = 1.5) {
+    Guarded studio(
+        R"("v1/cam4", "bars")",
+        off(2, dies_at_s) +
+            fmt::format(R"({{ at_s = {}, for_s = 3, do = "limit", site = "v1", mbps = 30, one_way = true }})",
+                        squeezed_at_s),
+        {"v1/cam2"}, 40);
     const ShowTime start = studio.world.now();
     studio.world.run_for(2500ms);
     // Those until the fallback, and none that the squeeze costs afterwards.
@@ -108,7 +110,11 @@ TEST(Fallback, KnownBugIsAsQuickThoughItsVenueIsSqueezedJustThen) {
   const std::ptrdiff_t usual = repeats(0.8) + 1;
   ASSERT_LE(repeats(0.1), usual);
   std::ptrdiff_t most = 0;
-  for (int step = 0; step < 15 && most <= usual + 1; ++step) most = repeats(0.46 - step * 0.02);
+  // Steps of a frame can miss the race, so the squeeze is moved too.
+  for (const double squeezed_at_s : {1.51, 1.55, 1.5, 1.53}) {
+    for (int step = 0; step < 15 && most <= usual + 1; ++step)
+      most = repeats(0.46 - step * 0.02, squeezed_at_s);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, usual + 1), "most");
 }
 
