@@ -99,7 +99,7 @@ void GatewayTables::steer(Stream& stream, const Sighting& sighting) {
                                        (stream.fit.suits(*last, tie) || (entry && entry->segment != *last));
     has_been_out(stream, !is_from_before_change, now);
     if (!is_from_before_change && (!entry || !may_be_held_up(stream, entry->segment, now)))
-      ask(stream, sighting, stream.fit.fresh_lead(sighting, tie), true);
+      ask(stream, sighting, fresh_lead(stream, sighting), true);
     return;
   }
   if (entry->segment != *last && !is_ahead(stream, now)) return;

@@ -115,6 +115,7 @@ class GatewayTables {
   static bool has_other_offset(const Stream& key, const Stream& fill);
   static bool has_same_end(const Stream& follower, const Stream& picture);
   bool share_clock(const Stream& one, const Stream& other) const;
+  std::uint32_t fresh_lead(Stream& stream, const Sighting& sighting);
   Members members(Stream& asker, std::uint32_t lead);
   Duration silence(const Stream& stream, ShowTime now) const;
   bool is_ahead(const Stream& stream, ShowTime now) const;
@@ -127,8 +128,8 @@ class GatewayTables {
   const TickScale scale_;
   mutable std::mutex mutex_;
   TwinStanding standing_;
-  ShowTime in_touch_since_;                 ///< With the routers.
-  ShowTime first_heard_ = ShowTime::max();  ///< From them.
+  ShowTime in_touch_since_;                 ///< With the routers, and with a twin that was gone.
+  ShowTime first_heard_ = ShowTime::max();  ///< From the routers.
   bool decides_alone_ = false;              ///< As in TableReport.
   ShowTime alone_since_;
   bool twin_decides_alone_ = false;

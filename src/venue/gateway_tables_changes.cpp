@@ -147,7 +147,7 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
   const std::scoped_lock lock(mutex_);
   const ShowTime now = std::max(standing.heard, standing.routers_said);
   first_heard_ = std::min(first_heard_, now);
-  if (!standing_.has_news(now)) in_touch_since_ = now;
+  if (!standing_.has_news(now) || (standing_.is_gone && !standing.is_gone)) in_touch_since_ = now;
   // The twin may have sent what waits here: under editions that this gateway has missed, or under an answer
   // that it forgets as it restarts.
   const bool has_just_gone = standing.is_gone && !standing_.is_gone;

@@ -86,6 +86,17 @@ bool GatewayTables::share_clock(const Stream& one, const Stream& other) const {
          std::abs(scale_.periods_between(*one.tie, *other.tie)) <= 0.5;
 }
 
+/// A fill that starts after its key takes up the key's timing.
+std::uint32_t GatewayTables::fresh_lead(Stream& stream, const Sighting& sighting) {
+  const bool starts = stream.essence == Essence::kPicture && stream.agreed.table().last() == nullptr;
+  for (const auto& [flow, key] : streams_) {
+    const TableSegment* const keys = key.agreed.table().last();
+    if (starts && keys != nullptr && share_clock(stream, key) && stream.fit.suits(*keys, *stream.tie))
+      return keys->lead;
+  }
+  return stream.fit.fresh_lead(sighting, *stream.tie);
+}
+
 /// The asker, and all that follow it, but for data that is on another clock.
 GatewayTables::Members GatewayTables::members(Stream& asker, std::uint32_t lead) {
   Members members{{&asker, lead}};
