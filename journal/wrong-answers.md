@@ -1,0 +1,57 @@
+# What became of each wrong answer
+
+Release 3.0.0 listed 100 known issues, numbered here in its README's order. Those that came of show files, identity and seats are the [catalogue's](catalogue.md).
+This page has all the others that lost data (L), gave a wrong answer (W), or had been called unavoidable (P). The rule was that a node which cannot know the answer refuses, drops and counts, or repeats.
+A **limit** is a case in which that is impossible, or would take a sound show off the air. The manual has each beside its promise, and its test is still expected to fail.
+
+| # | class | issue | fate | test |
+| --- | --- | --- | --- | --- |
+| 26 | P | A router with bad memory airs a wrong cut | Limit. To wait for a peer's checksum would [add a hop to every lead](bug-diverged-router-answers.md). That is a choice, and was not built. Two states cannot say which is right. | `Divergence.KnownBug*` |
+| 27 | P | A cut airs while all disks hang | [Limit](bug-aired-cut-on-hung-disks.md). It is never acknowledged. | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
+| 33 | P | An undated take airs late | [Limit](commands-expire.md#what-cannot-be-helped). | `stale-takes.test.js`, `fresh_take_refused_with_an_old_one` |
+| 34, 35, 39 | W | Held-up commands change places, air late or undo newer ones | [Mended](commands-expire.md). | `Expiry.*`, `Overtaking.*`, `SlowRate.*` |
+| 42 | L | Two saves of a page | [Mended](pages-keep-both.md). | `PagesOfAnOperator.*` |
+| 55 | W | Twin gateways have two versions of a frame | [Mended for lost data](#two-versions-of-a-frame). Two encoders under one SSRC are a limit. | `TwinContent.PartialData*`, `Table.OfTwinsTwoVersions*`; `unlike_twin_legs` |
+| 57 | P | A stray encoder | [Mended for another machine](#a-stray-after-a-restart). One on the camera's own is a [limit](one-table.md#what-a-gateway-cannot-know). | `Senders.AnotherMachineStaysBarred*`; `stray_airs_in_a_pause` |
+| 58 | P | Wrong timestamps, and a free camera's pause | One that leaps is dropped. The rest is a [limit](one-table.md#what-a-gateway-cannot-know). | `Stamps.*`; `Numberer.KnownBug*` |
+| 59 | P | The wrong pitch, and a cascade's fade | The fade is mended. The pitch is a [limit](one-table.md#what-a-gateway-cannot-know). | `SoundFader*`; `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |
+| 63 to 66, 77 | W | Cues and pictures are moved, lost or aired twice | [Mended](one-table.md), as far as [the search](one-table.md#fresh-seeds) can tell. A cue that comes after its frame has left is dropped and counted. | `TableSearch.*`, `Table.*`, `DataIn.WithNoRoom*` |
+| 68 | W | Sound breaks in a glide | Mended. | `PlayoutStamps.*` |
+| 72, 73, 79, 80, 82 | P | Too little time, processor or redundancy | They cost only time, and stay [listed](open-bugs.md). | There |
+| 84 | P | A show that began on a wrong time | [Limit](a-restart-recalls-its-time.md#what-cannot-be-helped). | `KnownBug.AShowThatBegan*` |
+| 85 | P | A start behind a one-way queue | [Mended for a restart](a-restart-recalls-its-time.md). After a boot it is a limit. | `Clock.AProcess*`; `KnownBug.ANodeWithAWrongHostStarts*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
+| 88 | W | Two receivers get one address | [Mended](nmos-one-owner.md) while they reach each other. Apart, it is a limit. So is the second in which one wakes from a pause: to be silent until it has asked would lengthen every stall, and was not built. | `NmosSender.OfTwoReceivers*`, `LiveNmosNeighbours.*` |
+| 89 | W | NMOS twins that hear one way | [Mended](nmos-one-owner.md). | `TwinsInTurn.NorIfTheOtherRestarts*` |
+| 91 | W | A partial go, and panels at one address | [A go says what it cut](panels-one-owner.md). Panels that the desk has never seen side by side send the same bytes as one that connects again, which is a limit. | `panel-truth.test.js` |
+
+Another operator's preview (40) was read again. The tally is that of the schedule's one preview, and the tab says whose that is, so nothing false is told.
+
+## Two versions of a frame
+
+Twin receivers play a camera's frame with no proof, since both replicas must have the same. A twin gateway that had lost a packet of data broke that.
+
+| option | against it |
+| --- | --- |
+| Send nothing of such a frame | A cue is lost whenever both twins lose a neighbour of it. |
+| All data from twins needs proof, as a still does | With one replica and one receiver down, every cue is lost. |
+| **The gateway marks the frame as partial** | Built. Only that copy needs proof, and a whole one always beats it. |
+
+The mark is one byte after the payloads. A replica reads it from the length, and so still opens no grain. A frame is whole if it follows on from the last, and ends at the next or at a marker.
+So the first frame in which an inserter goes on after its marker can still have two versions that pass for whole.
+
+Two encoders under one SSRC give neither gateway any sign. To compare each frame first would add a trip by way of the routers to the delay, and to ask proof for every picture [was tried](bug-unlike-twin-legs.md), and left outputs dark.
+
+## A stray after a restart
+
+A running gateway bars other machines for good, but its restart opened the input after a second. Barring them through every start had been set aside, since a show that is rehearsed in one place
+and aired in another would begin with every camera dark. The two differ in how long the gateway was off. It now saves its holders each minute, and keeps the bar if that file is under an hour old.
+The hour is a guess at the least time in which a gateway changes venue. The cost is that a restart no longer swaps an encoder.
+
+## Two leads from the long burst
+
+**A desk said `live` for 1.4 s after it was cut off,** where the manual says a second. A router that had lost its peers went on answering until its last tick was 200 ms behind the air.
+It now dates its answer back by as long as its next tick is overdue. To answer only after a new tick would be simpler, but at one frame a second no view would stay live.
+Test: `Views.LapseASecond*`. That second cannot be nothing: a desk learns of a break only by silence.
+
+**Each event repeated an output's bookings twice.** Clients rely on both lists, so `?brief=1` asks for events without them, and the console does. It was not measured with 600 sockets.
+Test: "brief events" in `api.test.js`. A booking that is added or airs still sends the output's whole list, once.
