@@ -8,16 +8,12 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A disk put back to when its partner dropped out | `Starts.KnownBug*` |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
-| A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost. `SpareDisk.KnownBug*` |
+| A rehearsal's store at the upgrade | `KnownBug.ARehearsalThatBegan*`. `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost |
 | An earlier file wakes its own schedule, or begins afresh | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
 | An edit with the upgrade from 1.0.0 | None. A router has no file to compare it with |
-| Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
-| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
-| A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
 
 | commands and reloads | test |
 | --- | --- |
@@ -27,13 +23,11 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
-| Unlike legs | `unlike_twin_legs --settings` |
-| A level flips during a reload | `sound_flaps_in_a_reload` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
-| The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
+| A hand-off's level of over 8 channels cannot be joined in mid-call | `HandOff.KnownBug*` |
 
 | lost and late frames | test |
 | --- | --- |

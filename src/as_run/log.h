@@ -2,7 +2,7 @@
 
 #include "as_run/copier.h"
 #include "as_run/follower.h"
-#include "as_run/strange_disk.h"
+#include "as_run/volume_list.h"
 #include "as_run/waiting_rows.h"
 #include "as_run/wording.h"
 
@@ -29,7 +29,7 @@ class AsRunLog {
   MonoTime poll(MonoTime now);
   /// The router stops in good order.
   void close() { volumes_.save(); }
-  /// Whether it follows that production, and has every row that any router has.
+  /// Whether it follows that production, and has every row that its peers, or any router that answers, have.
   bool has_whole_log(Id production) const;
   void add_status(Status& status) const;
 
@@ -66,7 +66,6 @@ class AsRunLog {
   Wording wording_;
   WaitingRows waiting_;
   VolumeList volumes_;
-  StrangeDisk strange_disk_;
   LogPeers peers_{node_};
   Copier copier_{node_, disk_, peers_};
   std::map<Id, Followed> followed_;  ///< By production.

@@ -117,7 +117,8 @@ void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents con
   run.heard_at = arrival.now;
   run.stamp.time = std::max(run.stamp.time, contents.sent);
   PeerRun::Way& way = run.ways[arrival.path];
-  if (!way.address.is_set()) {
+  if (way.address != arrival.from &&
+      (!way.address.is_set() || arrival.from == peer.listed_address(arrival.path))) {
     way.address = arrival.from;
     poll_soon(arrival.now, peer);
   }
@@ -159,6 +160,7 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
       compare_versions(arrival.now, peer);
     }
     if (probe.versions.held > versions_.held) owner_.hear_of_newer_version(*peer.config);
+    owner_.hear_of_seats(arrival.now, *peer.config, run.versions->seats);
     run.has_time = probe.has_time;
   }
   // The probe may have asked for an answer sooner than planned.

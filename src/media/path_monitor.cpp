@@ -32,10 +32,14 @@ PathMonitor::Peer* PathMonitor::peer_of(Id node) {
   return config != nullptr ? &sites_[config->site][node] : nullptr;
 }
 
-void PathMonitor::collect() {
-  for (const TrafficCount& count : sent_.take()) {
+void PathMonitor::collect(MonoTime now) {
+  for (const Standstill& standstill : sent_.standstills.take()) standstills_.add(standstill);
+  standstills_.forget_old(node_.timebase().show(now));
+  for (const TrafficCount& count : sent_.counts.take()) {
     if (Peer* peer = peer_of(count.peer)) peer->paths[count.path].sent.add(count.interval, count.packets);
+    blocked_.note_sent(now, count.peer, count.path);
   }
+  blocked_.poll(now);
 }
 
 bool PathMonitor::on_report(MonoTime now, const Message& message) {
@@ -54,6 +58,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
   for (auto& [path, traffic] : peer->paths) {
     const auto told = std::ranges::find(report->paths, path, &PathReport::path);
     const PathReport news = told != report->paths.end() ? *told : PathReport{};
+    if (news.packets > 0 || news.next_packets > 0) blocked_.note_arrival(message.from, path);
     if (news.queue) {
       has_filled |= traffic.queue <= kFullQueue && *news.queue > kFillingQueue;
       traffic.queue = std::clamp<Duration>(*news.queue, 0ms, kMaxDelay);
@@ -70,8 +75,21 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
           std::min(traffic.recent_loss, loss_share(sent - std::min(sent, news.next_packets), sent));
     }
   }
-  if (settles) peer->trouble.add(now, passages);
+  note_joint_trouble(now, *peer, *report, settles ? &passages : nullptr);
   return has_filled;
+}
+
+void PathMonitor::note_joint_trouble(MonoTime now, Peer& peer, const ReceiverReport& report,
+                                     const std::vector<JointTrouble::Passage>* passages) const {
+  std::vector<Standstill> at_both_ends = standstills_.all();
+  std::ranges::copy(report.standstills, std::back_inserter(at_both_ends));
+  peer.trouble.take_back(at_both_ends);
+  if (passages == nullptr) return;
+  Duration slowest{};
+  for (const auto& [path, traffic] : peer.paths)
+    slowest = std::max(slowest, traffic.usual_way < kMaxDelay ? traffic.usual_way : 0ns);
+  const ShowTime begin = start_of(*report.interval, node_.timebase().show(now));
+  peer.trouble.add(now, {begin, begin + kIntervalLength + slowest}, *passages, at_both_ends);
 }
 
 std::optional<JointTrouble::Passage> PathMonitor::PathTraffic::settle(MonoTime now, Interval interval,
@@ -149,6 +167,7 @@ Room PathMonitor::room(MonoTime now, Id site) const {
 }
 
 void PathMonitor::report(Status& status) const {
+  blocked_.report(status);
   for (const auto& [site, peers] : sites_) {
     for (const auto& [id, peer] : peers) {
       for (const auto& [path, traffic] : peer.paths) {

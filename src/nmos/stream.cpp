@@ -54,7 +54,7 @@ class Lister {
     const Address routed = without_port(machine_.address_toward(to, input.interface).value_or(none));
     if (input.interface.empty()) return is_any ? address_toward(to, "") : routed;
     // For an interface that has no address, the kernel offers another's.
-    const auto named = std::ranges::find(machine_.interfaces, input.interface, &rtp::Interface::name);
+    const auto named = std::ranges::find(machine_.interfaces, input.interface, &Interface::name);
     if (named == machine_.interfaces.end()) return none;
     if (std::ranges::count(named->addresses, routed) > 0) return routed;
     const auto first = std::ranges::find(named->addresses, none.v6, &Address::v6);
@@ -100,6 +100,7 @@ class Lister {
     for (std::size_t index = 0; index < delivery->rtp.size(); ++index) {
       const RtpOutput& rtp = delivery->rtp[index];
       const int copy = rtp.number;
+      if (copy == RtpOutput::kOfHandOff) continue;
       for (std::size_t layer = 0; layer < rtp.layers.size(); ++layer) {
         const std::string part = (rtp.layers.size() > 1 ? fmt::format(" layer {}", layer + 1) : "") +
                                  (copy > 1 ? fmt::format(" copy {}", copy) : "");
@@ -141,8 +142,8 @@ class Lister {
 
 }  // namespace
 
-const rtp::Interface* Machine::interface_with(const Address& address) const {
-  for (const rtp::Interface& interface : interfaces) {
+const Interface* Machine::interface_with(const Address& address) const {
+  for (const Interface& interface : interfaces) {
     if (std::ranges::count(interface.addresses, address) > 0) return &interface;
   }
   return nullptr;

@@ -1,6 +1,7 @@
 #include "venue/publisher.h"
 
 #include "plan/budget.h"
+#include "show/seats.h"
 
 namespace framelock {
 namespace {
@@ -74,7 +75,7 @@ void Publisher::take_show(MonoTime now) {
     for (const Id venue : node_.self().venues) {
       if (!uses(production, venue)) continue;
       least_slack_ = std::min(least_slack_, latency_allowed(node_.show(), production, venue));
-      for (const Id router : production.routers) {
+      for (const Id router : possible_routers(production)) {
         const auto& neighbours = node_.show().sites.at(node_.show().nodes.at(router).site).routers;
         routers_.insert(neighbours.begin(), neighbours.end());
       }
@@ -131,7 +132,7 @@ bool Publisher::is_new_by(MonoTime time) const {
 MonoTime Publisher::follow_plan(MonoTime now) {
   if (now < next_plan_) return next_plan_;
   subscriptions_.wake_late(now, now - next_plan_);
-  monitor_.collect();
+  monitor_.collect(now);
   publish_plan(subscriptions_.orders(now));
   if (is_new_by(now)) workers_.wake();  // Otherwise they take up the plan at the next capture.
   first_new_ = kForever;

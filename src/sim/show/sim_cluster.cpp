@@ -71,6 +71,8 @@ SimCluster::SimNode& SimCluster::add_node(const Show& show, Id node) {
   const drill::SiteSpec& site = drill_.site_of(machine.config());
   machine.step_clock(site.clock_offset);
   machine.set_drift(site.clock_drift_ppm);
+  if (const drill::HostSpec* host = drill_.host_of(machine.config().name); host != nullptr && host->cores > 0)
+    machine.processor = processors_.try_emplace(host, std::make_shared<Processor>(host->cores)).first->second;
   SimNode& sim_node = sim_nodes_.emplace_back(SimNode{machine, Disk(world_, machine.random())});
   machine.show_key = engineer_.first_version().file.show_key;
   machine.records = &sim_node.disk;
@@ -116,7 +118,7 @@ void SimCluster::start(SimNode& sim_node) {
       break;
   }
   machine.node()->set_on_version([this, &sim_node](const VersionPtr& /*version*/) {
-    world_.after(from_ms(kReloadWithinMs * chance_.share()),
+    world_.after(from_ms(kReloadWithinMs * chance_.share()) + slow_readers[sim_node.machine.config().id],
                  [this, &sim_node, run = sim_node.machine.runs()] {
                    const Node* node = sim_node.machine.node();
                    if (node != nullptr && sim_node.machine.runs() == run)

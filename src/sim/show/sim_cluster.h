@@ -41,6 +41,9 @@ class SimCluster {
   /// Of all the free cameras, so far.
   std::vector<drill::Incident> slips() const;
 
+  /// How much longer these nodes take over each new version, as with large stills.
+  std::map<Id, Duration> slow_readers;
+
   /// Nodes that ended of their own accord, other than a router that another replaced.
   std::vector<std::string> exits;
   /// The longest that a restarted router took to vote in all its productions.
@@ -87,6 +90,7 @@ class SimCluster {
   ShowTime applying_until_;
   Chance chance_;
   drill::CountingOutlet outlet_;
+  std::map<const drill::HostSpec*, std::shared_ptr<Processor>> processors_;
   std::deque<SimNode> sim_nodes_;
   std::deque<FreeCamera> free_cameras_;
   std::map<Id, SimNode*> by_node_;
