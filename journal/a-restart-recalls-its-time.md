@@ -18,9 +18,12 @@ Only the last was built. The monotonic clock runs on through a restart, and noth
 - its error, growing by 15 ppm, is still under the 2 ms of a lock, which is about two minutes;
 - the probes allow it, since the show may have started again on another time.
 
-**Tests.** `Clock.AProcess*` and `TimeNote.*`. A simulated start is a boot unless the test says otherwise, so every earlier scenario is as strict as it was.
+A first draft kept the kernel's id of the boot with the note. That is not needed: after a boot the note is out by the length of the last one, which the probes do not allow.
 
-**Cost.** Each node saves a small file every 10 s, off its control thread.
+**Tests.** `Clock.AProcess*`, in the simulator. The three that restart a node fail without the rule, and the other three check when it must not apply. It has not been tried behind a queue on real processes.
+A simulated node with no disk forgets the note, so the clock's earlier scenarios are as strict as they were. One with a disk keeps it even through a power cut, since its monotonic clock runs on.
+
+**Cost.** Each node saves a small record every 10 s, off its control thread.
 
 ## What cannot be helped
 

@@ -81,9 +81,9 @@ Nobody had named this one. Once the checksum was gone, the profile's top was the
 
 **A mistake,** caught by reading: counting back from the present alone would have let a schedule that is far ahead of show time air its oldest cut.
 
+Long events and a desk that is cut off are [taken up elsewhere](wrong-answers.md#two-leads-from-the-long-burst).
+
 ## Not done
 
-- Each `outputs` event repeats an output's bookings twice, so 1,000 bookings and 600 sockets fill a desk's core. Clients rely on those fields, so the cure is a new kind of event.
-- A desk that is cut off calls its view live for a second after its last question that was answered, and a router answers until it is 200 ms behind the air. With a long lead that can add up to about 1.5 s.
 - A snapshot is still encoded on the control thread, once in each few seconds of a burst.
 - A diverged router can still air a wrong cut, since it sends a frame as it commits the tick, before any peer's checksum can come. Waiting for one would add a hop to every lead.

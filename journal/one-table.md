@@ -52,13 +52,40 @@ The mends were made on those same seeds. With four faults of the camera in each 
 - That the picture after a wild timestamp has gone back. It froze a camera for 1 s.
 - That numbers which go back mean a straggler. An encoder may restart them.
 
+## Fresh seeds
+
+Those 400 seeds had been fitted. Each row here is a build with the mends above it. Rows that say *new* ran seeds that no earlier build had seen. All that failed were traced, and are kept in `TableSearch.HardSeeds`.
+
+| mends | seeds | failed |
+| --- | --- | --- |
+| none | 3,000 new, from 1001 | 20 |
+| A period belongs to the first picture that the stream *carried* in it, and not the first that this twin *used*. By arrival, a frame has one timestamp, and a takeover waits until the other twin must have stopped. | the same | 1 |
+| Lost pictures are reckoned by the quicker twin. | 6,000 new, from 10001 | 16 |
+| A leap is known by its step. By arrival, frames only rise. A key waits with its fill. A gateway remembers how far it used the clock that a stream has left. | 6,000 new, from 20001 | 2 |
+| What waited at a twin that was cut off is dropped. | 12,000 new, from 30001 | 3 |
+| A timestamp that is too old for its segment does not fall through to an earlier one. A restarted twin uses no table that it may have changed. | 12,000 new, from 50001 | 4 |
+| A clock that is in use is left only by asking. | 12,000 new, from 70001 | 1 |
+| A loss is at least one picture. | 12,000 new, from 100001 | 1 |
+| A twin that returns gets its full time to answer. | 12,000 new, from 200001 | 3 |
+| A restarted twin lays past its start. A straggler from before a jump back is known by its sequence number. | 12,000 new, from 300001 | 1 |
+
+Nearly all had one shape: a twin judged by something that the other could see differently, such as what it had used, when a packet came, or when it looked. Mends were made in batches, so none has a figure of its own.
+
+At a lone gateway, 7 of 3,000 new seeds had one wrong key at the start, where the key had settled a picture before its fill. A fill now takes up its key's timing, and 6,000 more were clean.
+
+**Cost.** On the seeds from 1001, lost pictures went from 276,591 to 297,867 of 4,738,913, and lost cues from 41,757 to 47,610 of 3,039,245. That was measured before the last two rows.
+Where timestamps are of no use, a takeover now costs 1.5 s.
+
+**Wrong guesses.** That a timestamp which is odd by its arrival can be left uncounted: a twin that has just become late finds it on time. That eight steps show a stream's longest: a 64 Hz clock at 60 frames a second has one in fifteen.
+
+**A regression,** found on real processes: a packet that came between two locks of the clock hid the step, so the table stayed in the old time and the camera was dark. Test: `Stamps.AFreeCameraAirsAgain*`.
+
 ## What is left
 
-- New seeds still fail. Two runs from 1001 and from 1401 were each stopped before their 400th seed. Seeds 1014, 1071, 1502 and 1565 had a wrong key in a frame or two, or a picture out of order or sharing its frame.
-  Three have two jumps in a row, and one a growing delay, each with a twin that hears badly. None is traced. In no seed that was reported did a packet have two frames.
-- A twin that has lost a packet of data sends the rest of the frame, so twins can have two versions of a frame of data. Sending nothing would lose every cue that both had lost a neighbour of.
-- Two encoders under one SSRC still give two versions until their checksums have been compared.
-- Where timestamps are of no use, a twin takes over as soon as the other is gone. If it hears later than that took, it could send a picture again. The search has not met this.
+- Seed 311588: timestamps jump 0.85 periods ahead and come back two pictures later. One twin loses both, so it sees only a loss, and gives the next picture a frame that the other has used.
+  The other would have to stop and ask whenever a small jump moves a picture to another frame. That was not built.
+- Every batch of new seeds has found something, so there are likely to be more at about one in 10,000. There is no proof.
+- Two encoders under one SSRC still give [two versions](wrong-answers.md#two-versions-of-a-frame) until their checksums have been compared.
 - The show file cannot say that two cameras share a clock. They are found by their address and timestamps.
 
 ## What a gateway cannot know

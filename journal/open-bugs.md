@@ -23,6 +23,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
+| A twin loses all between two small jumps | `TableSearch.KnownBug*` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |

@@ -68,8 +68,7 @@ bool AgreedTable::is_in_question(std::uint32_t timestamp, ShowTime now) const {
   if (!change_) return false;
   if (change_->reuses_timestamps || change_->segment.is_by_arrival) return true;
   const auto entry = table_.find(timestamp, now);
-  return !entry || entry->frame >= change_->segment.first ||
-         FrameTable(scale_, {change_->segment}).find(timestamp, now);
+  return !entry || entry->frame >= change_->segment.first || table_.claims(change_->segment, timestamp, now);
 }
 
 TableFloor AgreedTable::floor(std::uint32_t lead) const {
@@ -120,6 +119,9 @@ void AgreedTable::reuse_timestamps(std::optional<std::uint16_t> sequence) {
 bool AgreedTable::may_have_aired(const Sighting& sighting) const {
   const bool is_from_before_jump =
       !sighting.reorders && last_heard_ && scale_.periods_between(*last_heard_, sighting.timestamp) > 0.5;
+  const auto jump = went_back_at(sighting.arrival);
+  if (jump && sighting.is_out_of_order && static_cast<std::int16_t>(sighting.sequence - *jump) < 0)
+    return true;
   return is_from_before_jump || sighting.waits_since.value_or(sighting.arrival) < given_up_until_;
 }
 

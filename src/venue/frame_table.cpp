@@ -48,16 +48,19 @@ std::optional<FrameTable::Entry> FrameTable::find(std::uint32_t timestamp, ShowT
   FrameNumber end = kForever;
   for (auto segment = segments_.rbegin(); segment != segments_.rend(); end = segment++->first) {
     const std::int64_t ticks = TickScale::unwrap(timestamp, segment->lead, now);
-    const std::int64_t distance = std::abs(ticks - TickScale::ticks_at(now));
-    if (ticks < segment->from || distance > 2 * scale_.same_clock_ticks()) continue;
-    // The twin may have found it here a moment earlier or later, so no other segment may have it.
-    if (distance > scale_.same_clock_ticks()) break;
+    if (!claims(*segment, timestamp, now)) continue;
+    if (std::abs(ticks - TickScale::ticks_at(now)) > scale_.same_clock_ticks()) break;
     const FrameNumber own = scale_.frame_of(ticks);
     const FrameNumber frame = std::max(own, segment->first);
     if (frame >= end || segment->is_by_arrival) break;
     return Entry{frame, frame - own, ticks - scale_.start_of(own), *segment};
   }
   return std::nullopt;
+}
+
+bool FrameTable::claims(const TableSegment& segment, std::uint32_t timestamp, ShowTime now) const {
+  const std::int64_t ticks = TickScale::unwrap(timestamp, segment.lead, now);
+  return ticks >= segment.from && std::abs(ticks - TickScale::ticks_at(now)) <= 2 * scale_.same_clock_ticks();
 }
 
 void FrameTable::lay(const TableSegment& segment, ShowTime now) {

@@ -49,6 +49,9 @@ class FrameTable {
 
   /// `now` need only be within a second or so of the packet's arrival.
   std::optional<Entry> find(std::uint32_t timestamp, ShowTime now) const;
+  /// Whether that segment has the timestamp, or may have for a twin that looks sooner or later. No earlier
+  /// segment may then give it a frame.
+  bool claims(const TableSegment& segment, std::uint32_t timestamp, ShowTime now) const;
   /// It replaces any segments that would have begun later.
   void lay(const TableSegment& segment, ShowTime now);
 

@@ -174,7 +174,10 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
     if (fill != nullptr && fill->flow < flow && fill->essence == Essence::kPicture &&
         stream.essence == Essence::kPicture && stream.picture == Id{} && !(fill->latest && stream.latest))
       stream.picture = fill->flow;
-    const auto& change = report->table.change;
+    auto change = report->table.change;
+    // Before its restart, this gateway may have used any timestamp.
+    if (change && change->asked < first_heard_)
+      change->segment.from = std::max(change->segment.from, TickScale::ticks_at(first_heard_));
     stream.may_have_answered =
         change && change->asked < first_heard_ && standing.twin_said < first_heard_ + kTimeToStop;
     if (stream.may_have_answered) continue;
