@@ -25,7 +25,8 @@ export class CutList {
   #today = "";
   /** When the as-run log is next to be read. */
   #readAt = 0;
-  #undismissed = 0;
+  /** Those that have not been dismissed. @type {{cause: string, subject: string, time: string}[]} */
+  #warnings = [];
   #bookingOrder = new RowOrder();
   #desk;
   #switcher;
@@ -35,6 +36,7 @@ export class CutList {
     this.#desk = desk;
     this.#switcher = switcher;
     switcher.onAnswer = (what, answer, take) => this.#addAnswer(what, answer, take);
+    switcher.onNotice = (cause, subject) => this.#warn(cause, subject, this.#momentOf());
     desk.onAired = ({ name, production }, cut) => {
       if (production !== this.#production || !this.#addCut(name, desk.identities.toIds(name), cut)) return;
       this.#readAt = Math.min(this.#readAt, performance.now() + REREAD_MS);
@@ -61,8 +63,7 @@ export class CutList {
   }
 
   dismiss() {
-    this.#undismissed = 0;
-    byId("refusal").hidden = true;
+    this.#setWarnings([]);
   }
 
   /** The outputs of a salvo are one booking, and are cancelled as one. */
@@ -152,7 +153,7 @@ export class CutList {
     this.#remove((line) => line.cuts.some((key) => cuts.includes(key)));
 
     const aired = frame && timecode ? { frame, timecode, date } : null;
-    const moment = aired ?? (now && { ...now, date: this.#desk.today, timecode: now.timecode.slice(0, 8) });
+    const moment = aired ?? this.#momentOf(take?.pressedAt);
     const order = aired ? this.#orderOf(aired) : (this.#lines[0]?.order ?? (now ? this.#orderOf(now) : ""));
     const notes = warnings.map((warning) => styled("warning", ` · ${warning}`));
     // The operator may have turned to another production since the press.
@@ -162,14 +163,38 @@ export class CutList {
     }
     if (result === "ack") return;
 
-    const earlier = this.#undismissed++;
-    byId("refusal").hidden = false;
-    setText("refusal-cause", `${result === "refused" ? "Refused" : "Outcome unknown"}: ${reason}`);
-    setText("refusal-subject", what);
-    setText(
-      "refusal-time",
-      `${moment ? this.#desk.timeOf(moment) : ""}${earlier ? `, after ${earlier} more` : ""}`,
-    );
+    this.#warn(`${result === "refused" ? "Refused" : "Outcome unknown"}: ${reason}`, what, moment);
+  }
+
+  /** To the second. @param {number} [at] By `performance.now`. */
+  #momentOf(at = performance.now()) {
+    const { now, today, periodMs } = this.#desk;
+    if (!now) return null;
+    const agoMs = 1000 * Math.round((performance.now() - at) / 1000);
+    const time = new Date(Date.parse(`${today}T${now.timecode.slice(0, 8)}Z`) - agoMs).toJSON();
+    if (!time) return null;
+    return {
+      frame: now.frame - Math.round(agoMs / periodMs),
+      date: time.slice(0, 10),
+      timecode: time.slice(11, 19),
+    };
+  }
+
+  /** Puts it on the amber bar. The result takes it off. @param {string} cause @param {string} subject @param {Line["moment"]} moment */
+  #warn(cause, subject, moment) {
+    const warning = { cause, subject, time: moment ? this.#desk.timeOf(moment) : "" };
+    this.#setWarnings([...this.#warnings, warning]);
+    return () => this.#setWarnings(this.#warnings.filter((other) => other !== warning));
+  }
+
+  /** @param {{cause: string, subject: string, time: string}[]} warnings */
+  #setWarnings(warnings) {
+    const [last, earlier] = [(this.#warnings = warnings).at(-1), warnings.length - 1];
+    byId("refusal").hidden = !last;
+    if (!last) return;
+    setText("refusal-cause", last.cause);
+    setText("refusal-subject", last.subject);
+    setText("refusal-time", `${last.time}${earlier ? `, after ${earlier} more` : ""}`);
   }
 
   /** @param {Omit<Line, "element">} facts @param {string} what @param {Node[]} verdict */

@@ -72,6 +72,7 @@ export class Gallery {
   #refresh() {
     this.#cuts.update();
     this.switcher.followShow();
+    this.switcher.followLocks();
     this.#pages.update();
     const { production, output, cameras: offered } = this.switcher;
     const { cameras } = this.#pages;

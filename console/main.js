@@ -117,6 +117,8 @@ byId("sign-out").onclick = () => {
 for (const link of document.querySelectorAll("a")) {
   link.onclick = (event) => {
     event.preventDefault();
+    // So that Back returns to this view.
+    if (link.ariaCurrent !== "true") history.pushState(null, "");
     for (const page of OTHER_PAGES) putInAddress(page, link.hash === `#${page}` ? "" : null);
   };
 }

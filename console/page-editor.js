@@ -31,6 +31,8 @@ export class PageEditor {
   #rows = [];
   /** The press of Save or Delete whose answer the dialog is waiting for. @type {Event | undefined} */
   #press;
+  /** The last page that this tab deleted. @type {{name: string, cameras: string[]} | undefined} */
+  #deleted;
   #identities;
   #desk;
   #switcher;
@@ -43,6 +45,11 @@ export class PageEditor {
     this.#personal = personal;
     this.#identities = desk.identities;
     byId("leave-page").onclick = () => this.#dialog.close();
+    byId("restore-page").onclick = () => {
+      if (!this.#deleted) return;
+      [this.#name.value, this.#filter.value] = [this.#deleted.name, ""];
+      this.#fill({ oldName: "", saved: [], picked: new Set(this.#present(this.#deleted.cameras)) });
+    };
     // Enter would save a page that is only half made.
     this.#filter.onkeydown = ({ key }) => key !== "Enter";
     this.#dialog.oninput = () => this.#describe();
@@ -64,6 +71,7 @@ export class PageEditor {
   open(name, cameras, filter) {
     [this.#name.value, this.#filter.value, this.#press] = [name, filter, undefined];
     byId("delete-page").hidden = !name;
+    byId("restore-page").hidden = Boolean(name) || !this.#deleted;
     const saved = this.#present(cameras);
     this.#fill({ oldName: name, saved, picked: new Set(saved) });
     this.#dialog.showModal();
@@ -156,6 +164,8 @@ export class PageEditor {
     } catch (error) {
       return fail("unknown", /** @type {Error} */ (error).message);
     }
+    if (!kept) this.#deleted = { name: oldName, cameras: saved };
+    else if (kept === this.#deleted?.name) this.#deleted = undefined;
     // An operator who has left the dialog may be cutting by now, or editing another page.
     if (!isWaiting()) return;
     this.onSaved(kept);

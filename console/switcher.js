@@ -8,14 +8,18 @@ import { Previews } from "./previews.js";
 
 /** The desk's patience with a take. */
 const PATIENCE_MS = 1000;
+/** Routers that can answer a take have done so by now. */
+const OVERDUE_MS = 1500;
 
 /**
  * One operator's choices, and the commands that follow from them. It knows nothing of the page. Only the
  * operator changes a choice: when what was chosen leaves the show, nothing takes its place.
  */
 export class Switcher {
-  /** @type {(what: string, answer: Answer, take?: {changes: Changes, seen?: number}) => void} */
+  /** @type {(what: string, answer: Answer, take?: {changes: Changes, seen?: number, pressedAt?: number}) => void} */
   onAnswer = () => {};
+  /** For what is no answer. The result takes it back. @type {(cause: string, subject: string) => () => void} */
+  onNotice = () => () => {};
   /** @type {(question: string) => Promise<boolean>} */
   confirm = async () => false;
 
@@ -33,6 +37,10 @@ export class Switcher {
   #salvoBookings = 0;
   /** The ids of the outputs that have had a preview from this page's sender, which a reload changes. @type {Set<string>} */
   #previewed = new Set();
+  /** The ids of the outputs that this operator has locked. @type {Set<string>} */
+  #locked = new Set();
+  /** Those that this tab has asked to unlock. @type {Set<string>} */
+  #unlocked = new Set();
   #desk;
 
   /** @param {Desk} desk */
@@ -120,6 +128,18 @@ export class Switcher {
     const gone = this.#choices.armed.filter((id) => this.#ids.hasLeft(id));
     this.#choices.arm(gone, false);
     if (gone.length > 0) this.refuse("your salvo", `${gone.length} of its outputs left the show`);
+  }
+
+  /** Tells the operator of a lock that has been taken away. */
+  followLocks() {
+    const { connected, grant, outputs, productions } = this.#desk;
+    for (const { name, production, locked_by: holder } of connected && grant ? outputs.values() : []) {
+      if (!productions.get(production)?.live) continue;
+      const id = this.#ids.toIds(name);
+      if (holder === grant?.operator) this.#locked.add(id);
+      else if (this.#locked.delete(id) && !this.#unlocked.delete(id))
+        this.onNotice(holder ? `Your lock has passed to ${holder}` : "Your lock was ended elsewhere", name);
+    }
   }
 
   /** A preview that the schedule has, and a take from this tab would not air. @param {Output} output */
@@ -308,6 +328,8 @@ export class Switcher {
       );
       if (since) this.#preview({ [id]: since });
     }
+    if (answer.reason?.startsWith("other switches have"))
+      return { ...answer, reason: "another cut is already booked for that frame" };
     return this.#withHolders(answer, cuts.changes);
   }
 
@@ -329,7 +351,9 @@ export class Switcher {
     if (this.#desk.outputs.get(name)?.locked_by !== holder) {
       return this.refuse(`unlock ${asked}`, `${holder} no longer holds the lock`);
     }
+    if (this.#locked.has(id)) this.#unlocked.add(id);
     const answer = await this.#desk.command("lock", { output: name, locked: !holder, force });
+    if (answer.result === "refused") this.#unlocked.delete(id);
     this.onAnswer(`${holder ? "unlock" : "lock"} ${name}`, this.#withHolders(answer, { [name]: [] }));
   }
 
@@ -426,9 +450,13 @@ export class Switcher {
   /** Sends a take, and tells its answer. @param {string} what @param {object} fields @param {Changes} changes @param {number} pressedAt @param {number} [seen] */
   async #take(what, fields, changes, pressedAt, seen) {
     const identified = this.#ids.toIds(changes);
+    let takeBack = () => {};
+    const overdue = setTimeout(() => (takeBack = this.onNotice("No answer yet", what)), OVERDUE_MS);
     const answer = await this.#desk.command("take", fields, pressedAt);
+    clearTimeout(overdue);
+    takeBack();
     const named = this.#ids.toNames(identified);
-    this.onAnswer(what, this.#withHolders(answer, named), { changes: named, seen });
+    this.onAnswer(what, this.#withHolders(answer, named), { changes: named, seen, pressedAt });
     return answer;
   }
 

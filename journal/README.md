@@ -148,6 +148,7 @@ The last column names what a later entry has replaced.
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [slewed-clocks](slewed-clocks.md) | Show time runs on the raw crystal, and what that breaks. | |
+| [host-names](host-names.md) | Each node follows DNS by itself, and never away from a peer that answers. | |
 | [real-networks](real-networks.md) | Port forwarding, carriers, floating addresses, tunnels, and mismatches with specifications. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |

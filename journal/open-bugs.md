@@ -74,7 +74,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | status and security | test |
 | --- | --- |
-| One silent level | `AirOfSound.KnownBug*` |
 | An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
 | An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
 | A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |

@@ -29,6 +29,11 @@ out on its old uplink's address after its route had moved, so only a listed end 
 
 GSO cannot fragment, and newer kernels say `EMSGSIZE` where the fallback waited for `EINVAL`. A monitor behind an MTU of 1,420 got no packet, and now gets 24,001 in 3 s, which is all. RTP also no longer sets "don't fragment", for tunnels whose ICMP is lost.
 
+## Containers
+
+A lack of real-time priority is a line in the log and a metric, and no alarm: it is how anyone first tries the program, and `/health` would always fail there. Throttling is an alarm, since it has already stopped the node.
+It is read from both versions of cgroups, and was tested on files of their form, not under a real quota.
+
 ## Mismatches with specifications
 
 | what | verdict |
@@ -40,5 +45,6 @@ GSO cannot fragment, and newer kernels say `EMSGSIZE` where the fallback waited 
 | An SDP file kept version 1 | Mended, by comparing with the file on the disk, so that it outlasts a restart. The show's version would miss a change of route, and a time would differ between twins. |
 | RFC 8331: F = 0b01 was aired | Mended. The packet still counts for its sequence number and marker. |
 | SW-P-08: no names updated | Mended, with the layout that Companion's module reads. The specification itself was not at hand. |
+| systemd: a refused reload succeeded | Mended by `framelock reload`, whose signal is answered. `Type=notify-reload` needs systemd 253, and Debian 12 has 252. Running `check` first would miss a refused bundle, and block one behind a stale file. |
 | `::` also takes IPv4 ports | `check` now knows. `IPV6_V6ONLY` would have broken desks and cameras that listen on both by one address. |
 | IPv6 zones are refused | Left. `interface` says the same, and is a machine's own setting, as a zone must be. |

@@ -25,4 +25,7 @@ The cost is that a node which hears no timekeeper coasts on a bare crystal, wher
 
 ## Tests
 
+Under the same slew a gateway now loses 1 picture of 481, which is the count's rounding, and a receiver none. A router lost none in six runs. In a seventh the monitor missed 84, with no repeat, on a machine
+with twice as much work as cores. The cause was not found.
+
 `LiveNamespaces` runs one gateway under an endless slew. The simulator's `slew_clock` moves only the wall clock, which is now all that a node's logic sees of one. No real chrony was run, since a namespace has no clock of its own to slew.

@@ -14,6 +14,7 @@
 #include "schedule/sound_levels.h"
 #include "show/reload.h"
 #include "show/secrets.h"
+#include "show/show_file.h"
 #include "show/setting.h"
 #include "show/version.h"
 
@@ -208,8 +209,10 @@ void check(const CheckOptions& options, DeskClient desk) {
   if (!options.running_file.empty()) before = pack_show_without_stills(options.running_file, nullptr);
   // Read as if it stood in the new file's place, so that relative paths mean the same in both.
   const ShowPtr running = before ? read_show({.file = *before}, {options.file}) : nullptr;
-  const ShowPtr show = read_show(
-      {.file = pack_show_without_stills(options.file, before ? &*before : nullptr)}, {options.file});
+  const ShowFile file = pack_show_without_stills(options.file, before ? &*before : nullptr, ask_system);
+  // Nodes do without a name that has no address. This says where it is, and what is wrong with it.
+  if (Hosts strict; !file.hosts.empty()) parse_pinned_show(file.text, options.file, &strict, file.pins);
+  const ShowPtr show = read_show({.file = file}, {options.file});
   Findings findings = examine(*show);
   check_first_delays(*show, running.get(), findings);
   const std::size_t bundles = check_bundles(*show, findings);

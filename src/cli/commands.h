@@ -22,6 +22,7 @@ void add_reset(CLI::App& app);
 // Changing the show.
 void add_apply(CLI::App& app);
 void add_show(CLI::App& app);
+void add_reload(CLI::App& app);
 /// No production can take an order until the catalogue runs. Its own order needs the show's key.
 void order_catalogue_if_it_waits(const DeskClient& desk);
 

@@ -37,6 +37,7 @@ int run(int argc, char** argv) {
   // Changing the show.
   add_apply(app);
   add_show(app);
+  add_reload(app);
 
   // Running nodes.
   add_nodes(app);

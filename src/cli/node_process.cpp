@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/Error.hpp>
+#include <future>
 
+#include "cli/reload.h"
 #include "io/metrics_server.h"
 #include "node/versions.h"
 #include "router/router.h"
@@ -34,6 +36,26 @@ constexpr Duration kFetchTime = 1500ms;
 }
 
 void wake_main_thread() { kill(getpid(), kWakeSignal); }
+
+bool is_reload_waiting() {
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, SIGHUP) == 1;
+}
+
+/// Whether the node hears that peer at the address that `peer` gives. A node that is held up is taken to.
+bool is_heard_there(Node& node, const NodeConfig& peer) {
+  const auto answer = std::make_shared<std::promise<bool>>();
+  std::future<bool> is_heard = answer->get_future();
+  node.post([&node, peer, answer](MonoTime now) {
+    const LinkHealth& link = node.link(now, peer.id);
+    bool is_there = false;
+    for (std::size_t path = 0; path < peer.paths.size(); ++path)
+      is_there |= link.paths.at(path).up && link.paths.at(path).address == peer.paths[path].address;
+    answer->set_value(is_there);
+  });
+  return is_heard.wait_for(1s) != std::future_status::ready || is_heard.get();
+}
 
 }  // namespace
 
@@ -94,7 +116,11 @@ NodeShow::Step NodeProcess::serve(Node& node) {
   prepare(*show_.show());
   while (true) {
     alarms_.publish(show_.alarms(platform().now() - started > kFirstVersionPatience));
-    const int signal = sigtimedwait(&signals_, nullptr, &kBetweenLooks);
+    if (const auto is_refused = show_.is_reload_refused(); is_refused && !is_reload_waiting())
+      answer_reload_requests(*is_refused || !bundle_refusal_.get()->empty());
+    siginfo_t sender{};
+    const int signal = sigtimedwait(&signals_, &sender, &kBetweenLooks);
+    if (signal == SIGHUP) note_reload_request(sender);
     if (signal == SIGINT || signal == SIGTERM) return Step::kNone;
     for (const ApplyAnswer& answer : answers_.take()) show_.hear(answer);
     Step step = Step::kNone;
@@ -102,6 +128,7 @@ NodeShow::Step NodeProcess::serve(Node& node) {
       step = take_version(node, *versions.back());
     if (signal == SIGHUP && step != Step::kNone) kill(getpid(), SIGHUP);  // The next run has it.
     if (signal == SIGHUP && step == Step::kNone) step = reread(node);
+    if (step == Step::kNone) step = follow_names(node);
     if (step != Step::kNone) return step;
     ask_catalogue(node);
   }
@@ -123,6 +150,15 @@ NodeShow::Step NodeProcess::reread(Node& node) {
   const Step step = show_.reread();
   if (step == Step::kReload) use_show(node);
   if (!reload_bundle(node)) return Step::kStartAfresh;
+  return step == Step::kReload ? Step::kNone : step;
+}
+
+NodeShow::Step NodeProcess::follow_names(Node& node) {
+  const Duration period = std::max<Duration>(1500ms, static_cast<int>(show_.host_names()) * 100ms);
+  const Step step =
+      show_.follow_names([&](const std::string& name) { return ask_in_background(name, period); },
+                         [&](const NodeConfig& peer) { return is_heard_there(node, peer); });
+  if (step == Step::kReload) use_show(node);
   return step == Step::kReload ? Step::kNone : step;
 }
 

@@ -36,6 +36,7 @@ class NodeProcess {
   Step serve(Node& node);
   Step reread(Node& node);
   Step take_version(Node& node, const Version& version);
+  Step follow_names(Node& node);
   void use_show(Node& node);
   void ask_catalogue(Node& node);
   void tell_up();

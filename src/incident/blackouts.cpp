@@ -48,12 +48,18 @@ Fact own_outage(const Show& show, const NodeConfig& router, std::uint64_t run, S
   return fact;
 }
 
-Facts shared_outages(const Facts& facts) {
+Fact as_orderly_stop(Fact outage) {
+  outage.kind = kShowStopped;
+  outage.text = "It was stopped in good order, as was another router of its production.";
+  return outage;
+}
+
+Facts shared_outages(const Facts& facts, std::string_view kind) {
   std::map<Id, Facts> by_witness;
   for (const FactPtr& fact : facts) by_witness[fact->id.node].push_back(fact);
   std::vector<Fact> outages;
   for (const FactPtr& fact : facts) {
-    if (fact->kind == kNodeWasDown) outages.push_back(from_last_word(*fact, by_witness[fact->id.node]));
+    if (fact->kind == kind) outages.push_back(from_last_word(*fact, by_witness[fact->id.node]));
   }
   Facts shared;
   for (const Fact& outage : outages) {

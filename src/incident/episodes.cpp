@@ -171,7 +171,8 @@ Facts settle_restarts(const Facts& reported) {
       ended.stands = false;
       fact = std::make_shared<const Fact>(std::move(ended));
     }
-    if (fact->kind != kNodeStarted && fact->kind != kNodeWasDown) facts.push_back(std::move(fact));
+    if (fact->kind != kNodeStarted && fact->kind != kNodeWasDown && fact->kind != kShowStopped)
+      facts.push_back(std::move(fact));
   }
   return facts;
 }
@@ -286,6 +287,8 @@ Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
   std::map<std::tuple<Trouble, std::vector<std::string>, std::string, std::string>, Facts> alike;
   for (const FactPtr& fact : facts) alike[episode_of(*fact, jury).key()].push_back(fact);
   for (const FactPtr& fact : outages) alike[Episode{Trouble::kNode, {fact->subject}}.key()].push_back(fact);
+  for (const FactPtr& fact : shared_outages(reported, kShowStopped))
+    alike[episode_of(*fact, jury).key()].push_back(fact);
   for (auto& [key, own] : alike) {
     const auto by_start = [](const FactPtr& fact) { return std::pair(fact->start, fact->id); };
     std::ranges::sort(own, {}, by_start);

@@ -43,6 +43,7 @@ std::filesystem::path folder_of(const Show& show, const NodeConfig& node,
 
 Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path& notes)
     : node_(node),
+      follows_crash_(follows_crash),
       self_(node.self()),
       show_(node.shared_show()),
       run_(node.host().random()),
@@ -51,7 +52,7 @@ Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path
       sync_(self_.id, run_, facts_),
       folder_(folder_of(*show_, self_, notes)) {
   if (self_.role == Role::kRouter) pulse_.emplace(self_.store);
-  if (pulse_ && follows_crash) last_pulse_ = pulse_->read();
+  if (pulse_) last_pulse_ = pulse_->read();
   if (last_pulse_ == kNoPulse) last_pulse_.reset();
   // Or else a crash before the clock locks would be dated from the orderly stop.
   if (pulse_ && !follows_crash && pulse_->read())
@@ -112,8 +113,10 @@ void Historian::follow(const Look& look) {
 void Historian::note_pulse(const Look& look) {
   if (!started_) started_ = look.now - kAskPeriod;
   if (!look.time.locked) return;
-  if (const auto last = std::exchange(last_pulse_, {}))
-    facts_.add(own_outage(*show_, show_->nodes.at(self_.id), run_, *last, look.time.show(*started_)));
+  if (const auto last = std::exchange(last_pulse_, {})) {
+    const Fact outage = own_outage(*show_, show_->nodes.at(self_.id), run_, *last, look.time.show(*started_));
+    facts_.add(follows_crash_ ? outage : as_orderly_stop(outage));
+  }
   if (std::exchange(is_noting_, true)) {
     ++looks_at_pulse_;
     return;

@@ -67,6 +67,7 @@ class Historian {
   ServiceThread thread_;
   ServiceThread disk_thread_;  ///< A disk that hangs must not stop the report of it.
   Node& node_;
+  bool follows_crash_;
   NodeConfig self_;
   ShowPtr show_;
   std::uint64_t run_;

@@ -45,7 +45,7 @@ void report_networks(const Show& show, const NodeConfig& node, Status& status) {
   std::string missing;
   for (const Endpoint& end : node.paths) {
     const std::string home = interface_with(end.bind, interfaces);
-    if (home.empty() && !is_anywhere(end)) missing = end.bind.ip_string();
+    if (home.empty() && !is_anywhere(end) && !is_stand_in(end.bind)) missing = end.bind.ip_string();
     homes.push_back(end.interface.empty() ? home : end.interface);
   }
   if (!missing.empty()) {

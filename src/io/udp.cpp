@@ -163,6 +163,10 @@ std::uint32_t UdpSocket::kernel_drops() const {
 }
 
 bool UdpSocket::send(const Batch& batch, const std::optional<Address>& from) const {
+  if (is_stand_in(batch.peer)) {
+    errno = EHOSTUNREACH;
+    return false;
+  }
   if (send_whole(batch, from)) return true;
   // GSO gives EIO under IPsec, or on a card that cannot make checksums. It cannot fragment, so a packet over
   // the MTU gives EMSGSIZE, or in older kernels EINVAL.

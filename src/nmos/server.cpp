@@ -11,6 +11,7 @@
 #include "nmos/neighbours.h"
 #include "nmos/registration.h"
 #include "node/channel.h"
+#include "show/hosts.h"
 #include "show/private_file.h"
 #include "show/setting.h"
 
@@ -232,14 +233,29 @@ class Server::Parts final : private http::Handler {
     }
   }
 
+  /// A request would wait for DNS as long as that takes, and a stop for the request.
+  http::Remote find_registry() {
+    const http::Remote named = http::Remote::parse(registry_);
+    if (named.tls || !is_host_name(named.host)) return found_registry_ = named;
+    if (NameAnswer answer = ask_in_background(named.host, 1s); answer && !answer->empty())
+      registry_addresses_ = *std::move(answer);
+    if (registry_addresses_.empty()) throw std::runtime_error(named.host + " has no address yet");
+    if (!registration_.trouble().empty()) ++registry_turn_;
+    return found_registry_ = {registry_addresses_[registry_turn_ % registry_addresses_.size()].ip_string(),
+                              named.port};
+  }
+
   void register_all() {
     const auto ask = [&](const http::Request& request) {
-      return http::fetch(http::Remote::parse(registry_), request, kRequestTime);
+      return http::fetch(find_registry(), request, kRequestTime);
     };
     for (bool has_more = true; has_more && !is_stopping_;) {
       const auto view = view_.get();
       const std::string& url = view->node().nmos.registry;
-      if (std::exchange(registry_, url) != url) registration_ = {};
+      if (std::exchange(registry_, url) != url) {
+        registration_ = {};
+        registry_addresses_.clear();
+      }
       has_more = !url.empty() && registration_.step(view->resources, platform_.now(), ask);
       registry_trouble_.publish(registration_.trouble());
     }
@@ -248,7 +264,7 @@ class Server::Parts final : private http::Handler {
   void unregister() try {
     const MonoTime late = platform_.now() + kUnregisterTime;
     const auto ask = [&](const http::Request& request) {
-      return http::fetch(http::Remote::parse(registry_), request, kUnregisterTime);
+      return http::fetch(found_registry_, request, kUnregisterTime);
     };
     std::exchange(registration_, {}).withdraw(ask, [&] { return platform_.now() > late; });
   } catch (const std::runtime_error& error) {
@@ -312,6 +328,9 @@ class Server::Parts final : private http::Handler {
   Neighbours lookout_{platform_, 0s};
 
   std::string registry_;
+  std::vector<Address> registry_addresses_;
+  std::size_t registry_turn_ = 0;
+  http::Remote found_registry_;
   Registration registration_;
 
   Latest<View> view_;

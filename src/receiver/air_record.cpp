@@ -107,13 +107,16 @@ Air AirRecord::judge(MonoTime now, const Show& show, const Output& output, const
     air = {kSilent, fmt::format("sound {}: {}", flow.level + 1, own.cause), 0, own.is_partial};
     if (!air.is_partial) return air;
   }
-  // One level alone may well fall silent, as a commentator's does.
   const auto is_silent = [&](const SoundLevel& level) {
     const Recent* sound = lookup(flows_, level.flow);
     return sound != nullptr && sound->handed_at - sound->heard_at >= kSilentAfter;
   };
   if (!output.sound.empty() && std::ranges::all_of(output.sound, is_silent))
     return {kSilent, "every sound level carries only silence"};
+  // One level alone may be meant to be silent, as a commentator's is, and those who hear another fare better.
+  if (const auto level = std::ranges::find_if(output.sound, is_silent);
+      level != output.sound.end() && air.state == kOnAir)
+    return {kSilent, fmt::format("sound {} carries only silence", level - output.sound.begin() + 1), 0, true};
   return air;
 }
 

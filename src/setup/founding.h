@@ -9,7 +9,7 @@ namespace framelock {
 
 /// Version 0, on which a node that has no other can reach the routers. It has no stills.
 Version provisional_version(const std::filesystem::path& file, const ShowIdentity& show,
-                            const NameService& names = ask_system);
+                            const NameService& names = ask_briefly);
 
 /// By the notes beside the key. Both are false where there is no key.
 bool is_founded(const std::filesystem::path& secrets);
@@ -18,7 +18,7 @@ bool is_being_founded(const std::filesystem::path& secrets);
 /// The file of version 1, signed. The first call notes it beside the key, and later ones give the same, so a
 /// founding that was interrupted resumes. Throws an InputError if the note cannot be written.
 ShowFile begin_founding(const std::filesystem::path& file, const std::filesystem::path& secrets,
-                        const ShowKey& key, const std::string& by, const NameService& names = ask_system);
+                        const ShowKey& key, const std::string& by, const NameService& names = ask_briefly);
 /// A router has refused that file, so none has taken it, and the next try may be with another.
 void abandon_founding(const std::filesystem::path& secrets);
 /// The routers have a version. Throws an InputError if that cannot be noted.

@@ -4,9 +4,12 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 
+#include <fstream>
+
 #include "io/record_folder.h"
 #include "io/store_file.h"
 #include "show/private_file.h"
+#include "show/setting.h"
 #include "show/show_key.h"
 #include "wire/codec.h"
 
@@ -26,11 +29,33 @@ std::optional<T> decoded(const std::optional<Buffer>& record) {
   return record ? decode<T>(*record) : std::nullopt;
 }
 
+bool is_writable(fs::path folder) {
+  while (::access(folder.c_str(), F_OK) != 0 && folder.has_relative_path()) folder = folder.parent_path();
+  return ::access(folder.c_str(), W_OK) == 0;
+}
+
+/// Its line is read by itself, since a node must find its home though the rest of the file is broken.
+std::optional<fs::path> named_stores(const fs::path& show_file) {
+  std::ifstream lines(show_file);
+  for (std::string line; std::getline(lines, line);) {
+    try {
+      if (const Setting stores = Setting::parse(line + "\n", show_file)["stores"])
+        return stores.path("stores");
+    } catch (const InputError&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 fs::path state_folder(const fs::path& show_file) {
   const char* const state = secure_getenv("STATE_DIRECTORY");
-  return state != nullptr ? fs::path(state) : show_file.parent_path() / "stores";
+  if (state != nullptr) return state;
+  const fs::path beside = show_file.parent_path() / "stores";
+  const bool serves = ::access((beside / ".nodes").c_str(), F_OK) == 0 || is_writable(fs::absolute(beside));
+  return serves ? beside : named_stores(show_file).value_or(beside);
 }
 
 fs::path resolved(const fs::path& path) {

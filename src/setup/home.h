@@ -10,7 +10,8 @@
 
 namespace framelock {
 
-/// systemd's STATE_DIRECTORY, or else `stores` beside the show file.
+/// systemd's STATE_DIRECTORY, or else `stores` beside the show file. If that cannot be made, as on a
+/// read-only mount, it is the folder that the file's `stores` names.
 std::filesystem::path state_folder(const std::filesystem::path& show_file);
 
 /// With every link in it followed, as far as it exists.

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "io/interfaces.h"
 #include "migration/notes.h"
 #include "setup/find_home.h"
 #include "setup/founding.h"
+#include "show/address_kind.h"
 #include "show/change.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
@@ -19,6 +21,21 @@ constexpr Duration kSavePatience = 1s;
 
 void save(Records& records, const Version& version) {
   if (version.number > 0) records.put(std::string(kVersionRecord), encode(version), {});
+}
+
+bool has_moved(const NodeConfig& was, const NodeConfig& node) {
+  return !std::ranges::equal(was.paths, node.paths, {}, &Endpoint::address, &Endpoint::address);
+}
+
+bool has_its_new_binds(const NodeConfig& was, const NodeConfig& node) {
+  const auto can_move = [](const Address& from, const Address& to) {
+    return from == to || is_stand_in(from) ||
+           (is_loopback(to) ? is_loopback(from) : !interface_with(to).empty());
+  };
+  return std::ranges::equal(was.paths, node.paths, can_move, &Endpoint::bind, &Endpoint::bind) &&
+         can_move(was.metrics, node.metrics) && can_move(was.api.listen, node.api.listen) &&
+         can_move(was.api.panels.listen, node.api.panels.listen) &&
+         can_move(was.nmos.listen, node.nmos.listen);
 }
 
 }  // namespace
@@ -41,7 +58,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
   }
   if (version_.number == 0) version_ = provisional_version(file, {.id = home_.show()}, names);
 
-  file_.read(version_.file);
+  read_own_file(true);
   show_ =
       file_.lay_over(version_, follows_crash_ ? OwnFile::Moment::kStartAfterCrash : OwnFile::Moment::kStart);
   find_node(*show_, show_->nodes.contains(home_.node()) ? self().name : name, role);
@@ -131,7 +148,7 @@ NodeShow::Step NodeShow::take(Version version) {
 
   const std::string name = self().name;
   const std::string error = file_.error();
-  file_.read(version_.file);
+  read_own_file(is_first);
   ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
   if (!next->nodes.contains(home_.node()))
     throw InputError(
@@ -139,6 +156,36 @@ NodeShow::Step NodeShow::take(Version version) {
   if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
+}
+
+void NodeShow::read_own_file(bool is_first_version) {
+  hosts_.hear_version(version_.file.hosts, is_first_version);
+  file_.set_hosts(hosts_.in_use());
+  file_.read(version_.file);
+}
+
+NodeShow::Step NodeShow::follow_names(const NameService& names,
+                                      const std::function<bool(const NodeConfig&)>& answers) {
+  ShowPtr next = show_;
+  const auto accept = [&](const HostTable& hosts) {
+    try {
+      const ShowPtr trial = file_.with_hosts(version_, hosts);
+      for (const auto& [id, was] : next->nodes) {
+        const NodeConfig& node = trial->nodes.at(id);
+        if (id == home_.node() ? !has_its_new_binds(was, node) : has_moved(was, node) && answers(was))
+          return false;
+      }
+      next = trial;
+      return true;
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("{}", error.what());
+      return false;
+    }
+  };
+  hosts_.ask(names);
+  if (!hosts_.move(accept)) return Step::kNone;
+  file_.set_hosts(hosts_.in_use());
+  return use(next);
 }
 
 NodeShow::Step NodeShow::reread() {
@@ -197,6 +244,9 @@ std::vector<Alarm> NodeShow::alarms(bool is_late) const {
                  "No router has given it a version of the show. If the show is new, or every router's disk "
                  "has been lost, `framelock apply --new` founds it.");
   }
+  for (const std::string& host : is_late ? hosts_.unknown() : std::vector<std::string>())
+    status.alarm("name_unknown", host,
+                 host + " is not a known host, or has no one address. It is being asked for.");
   if (!wish_.refusal().empty()) {
     status.alarm("show_refused", name, wish_.refusal());
   } else if (wish_.kind() == Wish::Kind::kNone && file_.is_edited() && !file_.matches() &&

@@ -5,6 +5,7 @@
 #include "node/status.h"
 #include "setup/home.h"
 #include "setup/own_file.h"
+#include "setup/own_hosts.h"
 #include "setup/upgrade.h"
 #include "setup/wish.h"
 
@@ -18,7 +19,7 @@ class NodeShow {
   /// which has a node of that name. Throws an InputError if there is neither a saved version nor a file to
   /// start on.
   NodeShow(const std::filesystem::path& file, std::string_view name, Role role,
-           const std::optional<Version>& offered = {}, const NameService& names = ask_system);
+           const std::optional<Version>& offered = {}, const NameService& names = ask_briefly);
 
   const ShowPtr& show() const { return show_; }
   const NodeConfig& self() const { return show_->nodes.at(home_.node()); }
@@ -53,6 +54,15 @@ class NodeShow {
   Step take(Version version);
   /// Someone has asked for a reload.
   Step reread();
+  /// Follows host names that have moved, but not away from a peer that `answers` at its present address, nor
+  /// to binds that this machine lacks. `names` must not wait.
+  Step follow_names(const NameService& names, const std::function<bool(const NodeConfig&)>& answers);
+  std::size_t host_names() const { return hosts_.in_use().size(); }
+
+  /// Whether the last reload has been refused. Empty until that is known.
+  std::optional<bool> is_reload_refused() const {
+    return wish_.kind() == Wish::Kind::kReload ? std::nullopt : std::optional(!wish_.refusal().empty());
+  }
 
   /// A file that the node should now ask the catalogue for, if there is one. `now` is as for `check_reload`.
   std::optional<ShowFile> next_request(std::optional<ShowTime> now);
@@ -64,6 +74,7 @@ class NodeShow {
 
  private:
   ShowPtr with_store_resolved(ShowPtr show);
+  void read_own_file(bool is_first_version);
   Step use(ShowPtr next);
   bool have_all_routers_stopped() const;
 
@@ -72,6 +83,7 @@ class NodeShow {
   Home home_;
   RecordFolder records_;
   OwnFile file_;
+  OwnHosts hosts_{records_};
   Version version_;
   ShowPtr show_;
   std::filesystem::path store_as_given_;

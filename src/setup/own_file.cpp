@@ -88,11 +88,16 @@ OwnFile::Note OwnFile::next_note(const Version& version, const Show& plain, Mome
 ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   const ShowPtr plain = read_show(version, {path_});
   matches_ = show_ && digest_of(*show_) == digest_of(*plain);
-  if (version.number == 0) return plain;
 
-  const auto with = [&](const LocalValues& values) {
-    return values.empty() ? plain : read_show(version, {path_, node_, values});
+  const auto with = [&](const LocalValues& values) -> ShowPtr {
+    if (values.empty() && hosts_.empty()) return plain;
+    try {
+      return read_show(version, {path_, node_, values, write_host_table(hosts_)});
+    } catch (const InputError&) {
+      return read_show(version, {path_, node_, values});  // It has given a name's old address to another.
+    }
   };
+  if (version.number == 0) return with({});
   Note note = next_note(version, *plain, moment);
   ShowPtr show = with(note.differ);
   if (const LocalValues last = note_.value_or(Note{}).differ;
@@ -104,12 +109,18 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
     if (moment == Moment::kStartAfterCrash && has_schedules(was.store) &&
         !has_schedules(show->nodes.at(node_).store)) {
       matches_ = false;
+      laid_over_ = last;
       return before;
     }
   }
   if (note != note_ && (note_ || show_))
     records_.put(std::string(kNoteRecord), encode(note_.emplace(note)), {});
+  laid_over_ = note.differ;
   return show;
+}
+
+ShowPtr OwnFile::with_hosts(const Version& version, const HostTable& hosts) const {
+  return read_show(version, {path_, node_, laid_over_, write_host_table(hosts)});
 }
 
 bool OwnFile::is_edited() const { return show_ && note_ && note_->own != digest_; }

@@ -10,7 +10,7 @@ namespace framelock {
 class OwnFile {
  public:
   /// What is known of it is kept in `records`.
-  OwnFile(std::filesystem::path path, Id node, Records& records, NameService names = ask_system);
+  OwnFile(std::filesystem::path path, Id node, Records& records, NameService names = ask_briefly);
 
   const std::filesystem::path& path() const { return path_; }
   /// Reads it, as a file that might follow `in_force`.
@@ -29,6 +29,11 @@ class OwnFile {
   /// The version with this machine's settings, which now include any that the last reading has changed.
   /// kReload throws an InputError and changes nothing if the node would have to restart.
   ShowPtr lay_over(const Version& version, Moment moment);
+
+  /// What `lay_over` last gave, but with host names at these addresses. Throws an InputError if they clash.
+  ShowPtr with_hosts(const Version& version, const HostTable& hosts) const;
+  /// For each later `lay_over`.
+  void set_hosts(HostTable hosts) { hosts_ = std::move(hosts); }
 
   /// Whether it says what the version that was last laid over does, but for this machine's own settings.
   bool matches() const { return matches_; }
@@ -56,6 +61,8 @@ class OwnFile {
   NameService names_;
   std::optional<Note> note_;
   ShowPtr show_;
+  HostTable hosts_;
+  LocalValues laid_over_;
   Digest digest_{};
   std::string error_;
   bool matches_ = false;

@@ -92,7 +92,7 @@ UpgradeGuard::UpgradeGuard(fs::path file, const ShowFile& own, Id router) : file
   const NodeConfig& self = show->nodes.at(router);
   for (const fs::path& copy : migration::last_good_files(state, file_, *show)) {
     try {
-      Hosts hosts = Hosts::as_remembered(ask_system, own.hosts);
+      Hosts hosts = Hosts::as_remembered(ask_briefly, own.hosts);
       ShowPtr last = parse_show(read_text_file(copy), file_, &hosts);
       last_ran_[copy] = std::move(last);
     } catch (const InputError&) {  // This release needs that file to be edited.

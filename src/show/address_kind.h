@@ -17,6 +17,10 @@ inline bool is_source_specific_group(const Address& address) {
                     : address.ip[0] == 232;
 }
 
+/// Stands for a host name that has no address yet. RFC 1112 reserves the network.
+inline constexpr std::uint8_t kStandInNetwork = 254;
+inline bool is_stand_in(const Address& address) { return !address.v6 && address.ip[0] == kStandInNetwork; }
+
 inline bool is_loopback(const Address& address) {
   return address.v6 ? address.ip_string() == "::1" : address.ip[0] == 127;
 }

@@ -2,11 +2,36 @@
 
 #include <fmt/core.h>
 
+#include "show/address_kind.h"
 #include "show/input_error.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 
 namespace framelock {
+namespace {
+
+/// A new node's name may come only with its container. Any other new name that has no address is a slip.
+void check_new_names(const ShowFile& before, const ShowFile& next, const Show& from, const Show& to) {
+  const HostTable known = read_host_table(before.hosts);
+  std::set<std::string> of_new_nodes;
+  for (const auto& [id, node] : to.nodes) {
+    if (from.nodes.contains(id)) continue;
+    for (const Endpoint& end : node.paths) of_new_nodes.insert(end.address.ip_string());
+  }
+  for (const auto& [name, address] : read_host_table(next.hosts)) {
+    if (is_stand_in(address) && !known.contains(name) && !of_new_nodes.contains(address.ip_string()))
+      throw InputError(name + " is not a known host, or cannot be used; `framelock check` says why");
+  }
+}
+
+ShowPtr with_hosts(const Version& version, const std::filesystem::path& file, const std::string& hosts,
+                   const ShowPtr& plain) try {
+  return hosts == version.file.hosts ? plain : read_show(version, {.origin = file, .hosts = hosts});
+} catch (const InputError&) {
+  return plain;  // A name has taken the address of something that is leaving.
+}
+
+}  // namespace
 
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
                       const ChangeOptions& options, const NameService& names) {
@@ -21,7 +46,10 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   const ShowPtr from = read_show(in_force, {file});
   const ShowPtr to = read_show(next, {file});
 
-  if (!options.is_off_air) check_reload(*from, *to, nullptr, options.now);
+  check_new_names(in_force.file, next.file, *from, *to);
+  // Each node follows a name that has moved in its own time, so that is no part of this change.
+  if (!options.is_off_air)
+    check_reload(*with_hosts(in_force, file, next.file.hosts, from), *to, nullptr, options.now);
   for (const auto& [id, node] : to->nodes) {
     const NodeConfig* const was = lookup(from->nodes, id);
     // Panels and lamps keep their set-up while a node is stopped, so a restart may not move numbers either.

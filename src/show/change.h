@@ -23,7 +23,7 @@ struct Change {
 
 /// Throws an InputError if the file has a mistake, or may not follow `in_force`.
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
-                      const ChangeOptions& options, const NameService& names = ask_system);
+                      const ChangeOptions& options, const NameService& names = ask_briefly);
 
 /// Why the node must start again to go from one show to the other. Empty if a reload will do.
 std::optional<std::string> why_restart(const Show& from, const NodeConfig& node, const Show& to);

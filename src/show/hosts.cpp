@@ -1,54 +1,51 @@
 #include "show/hosts.h"
 
 #include <fmt/core.h>
-#include <netdb.h>
 
 #include <algorithm>
-#include <memory>
+#include <cstring>
 #include <regex>
 #include <set>
 #include <sstream>
 
+#include "show/address_kind.h"
+#include "wire/id.h"
+
 namespace framelock {
 
-std::optional<std::vector<Address>> ask_system(const std::string& name) {
-  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
-  addrinfo* first = nullptr;
-  if (getaddrinfo(name.c_str(), nullptr, &hints, &first) == EAI_AGAIN) return std::nullopt;
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(first, freeaddrinfo);
-  std::vector<Address> addresses;
-  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
-    std::array<char, NI_MAXHOST> ip{};
-    getnameinfo(entry->ai_addr, entry->ai_addrlen, ip.data(), ip.size(), nullptr, 0, NI_NUMERICHOST);
-    if (const auto address = Address::parse_ip(ip.data())) addresses.push_back(*address);
-  }
-  return addresses;
+namespace {
+
+/// Names get different ones, so that their nodes' ports do not seem to clash.
+Address stand_in_for(const std::string& name) {
+  Address address;
+  const Id hash = id_of(name);
+  std::memcpy(address.ip.data(), &hash, sizeof hash);
+  address.ip[0] = kStandInNetwork;
+  return address;
 }
 
-Hosts::Hosts(NameService service, std::string_view remembered) : service_(std::move(service)) {
-  std::istringstream lines{std::string(remembered)};
+}  // namespace
+
+HostTable read_host_table(std::string_view text) {
+  HostTable table;
+  std::istringstream lines{std::string(text)};
   for (std::string ip, name; lines >> ip >> name;) {
-    if (const auto address = Address::parse_ip(ip)) remembered_[name] = *address;
+    if (const auto address = Address::parse_ip(ip)) table[name] = *address;
   }
+  return table;
 }
 
-Hosts Hosts::as_remembered(NameService service, std::string_view remembered) {
-  Hosts hosts(std::move(service), remembered);
-  hosts.found_ = hosts.remembered_;
-  return hosts;
+std::string write_host_table(const HostTable& table) {
+  std::string text;
+  for (const auto& [name, address] : table) text += fmt::format("{} {}\n", address.ip_string(), name);
+  return text;
 }
 
-Address Hosts::find(const std::string& name) {
-  if (found_.contains(name)) return found_.at(name);
-  // A name server that is down takes seconds to fail, so remembered names do not wait for it twice.
-  const bool asks = is_answering_ || !remembered_.contains(name);
-  const auto answer = asks ? service_(name) : std::nullopt;
-  is_answering_ &= answer.has_value();
+Address address_in(const NameAnswer& answer, const std::string& name) {
   std::set<Address> addresses;
   if (answer) addresses.insert(answer->begin(), answer->end());
   if (std::ranges::count(addresses, false, &Address::v6) > 0)
     std::erase_if(addresses, std::mem_fn(&Address::v6));
-  if (addresses.empty() && remembered_.contains(name)) addresses = {remembered_.at(name)};
 
   const auto refuse = [&](std::string_view cause) { throw std::invalid_argument(name + std::string(cause)); };
   if (addresses.empty())
@@ -57,13 +54,29 @@ Address Hosts::find(const std::string& name) {
   // Debian gives a machine's own name this address, at which no other could reach it.
   if (addresses.begin()->ip_string() == "127.0.1.1")
     refuse(" is 127.0.1.1 here: give it its real address in /etc/hosts");
-  return found_[name] = *addresses.begin();
+  return *addresses.begin();
 }
 
-std::string Hosts::to_text() const {
-  std::string text;
-  for (const auto& [name, address] : found_) text += fmt::format("{} {}\n", address.ip_string(), name);
-  return text;
+Hosts::Hosts(NameService service, std::string_view remembered, IfUnknown if_unknown)
+    : service_(std::move(service)), if_unknown_(if_unknown), remembered_(read_host_table(remembered)) {}
+
+Hosts Hosts::as_remembered(NameService service, std::string_view remembered) {
+  Hosts hosts(std::move(service), remembered, IfUnknown::kStandIn);
+  hosts.found_ = hosts.remembered_;
+  return hosts;
+}
+
+Address Hosts::find(const std::string& name) try {
+  if (found_.contains(name)) return found_.at(name);
+  // A name server that is down is slow to fail, so remembered names do not wait for it twice.
+  const bool asks = is_answering_ || !remembered_.contains(name);
+  const auto answer = asks ? service_(name) : std::nullopt;
+  is_answering_ &= answer.has_value();
+  return found_[name] = address_in(answer, name);
+} catch (const std::invalid_argument&) {
+  if (remembered_.contains(name)) return found_[name] = remembered_.at(name);
+  if (if_unknown_ == IfUnknown::kRefuse) throw;
+  return found_[name] = stand_in_for(name);
 }
 
 std::optional<Address> parse_address(std::string text, Hosts* hosts) {

@@ -1,4 +1,4 @@
-// Host names in a show file. They are looked up when the file is read, and never on air.
+// Host names in a show file.
 #pragma once
 
 #include <functional>
@@ -7,35 +7,44 @@
 #include <string>
 #include <vector>
 
-#include "wire/address.h"
+#include "show/lookups.h"
 
 namespace framelock {
 
-/// A name's addresses, without ports. Nothing at all if no name server answered.
-using NameService = std::function<std::optional<std::vector<Address>>(const std::string& name)>;
+using NameService = std::function<NameAnswer(const std::string& name)>;
 
-/// The machine's own: /etc/hosts and DNS.
-std::optional<std::vector<Address>> ask_system(const std::string& name);
+using HostTable = std::map<std::string, Address>;
+/// As in /etc/hosts. Of two lines for one name, the later counts.
+HostTable read_host_table(std::string_view text);
+std::string write_host_table(const HostTable& table);
+
+/// Throws std::invalid_argument, with the cause, unless the name has one address.
+Address address_in(const NameAnswer& answer, const std::string& name);
+
+/// What becomes of a name that has no address, and is not remembered. Nothing is ever sent to a stand-in.
+enum class IfUnknown : std::uint8_t { kRefuse, kStandIn };
 
 /// The names of one reading of a file.
 class Hosts {
  public:
   /// `remembered` is the `to_text` of an earlier reading. It stands in for a name that cannot be found now,
   /// so that a node can restart while its name server is down.
-  explicit Hosts(NameService service = ask_system, std::string_view remembered = "");
+  explicit Hosts(NameService service = ask_system, std::string_view remembered = "",
+                 IfUnknown if_unknown = IfUnknown::kRefuse);
 
   /// For the text of that earlier reading: its names stand as they did, whatever has become of them.
   static Hosts as_remembered(NameService service, std::string_view remembered);
 
-  /// Throws std::invalid_argument, with the cause, unless the name has one address.
+  /// To refuse a name, it throws as `address_in`.
   Address find(const std::string& name);
-  std::string to_text() const;
+  std::string to_text() const { return write_host_table(found_); }
 
  private:
   NameService service_;
+  IfUnknown if_unknown_;
   bool is_answering_ = true;
-  std::map<std::string, Address> remembered_;
-  std::map<std::string, Address> found_;
+  HostTable remembered_;
+  HostTable found_;
 };
 
 /// "192.0.2.1:7000" or "[2001:db8::1]:7000", or with `hosts` "r1.example.net:7000". Empty if it is none of

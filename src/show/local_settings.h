@@ -17,6 +17,7 @@ struct LocalSettings {
   std::filesystem::path origin = "show.toml";
   Id node{};
   LocalValues values;  ///< Those that the show has no place for are passed over.
+  std::string hosts;   ///< Where this machine has found host names, in place of the version's addresses.
 };
 
 inline constexpr std::string_view kSecretsSetting = "secrets";

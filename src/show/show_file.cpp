@@ -41,7 +41,7 @@ Show parse_pinned_show(std::string_view text, const std::filesystem::path& origi
 }
 
 ShowPtr load_show(const std::filesystem::path& file) {
-  Hosts hosts;
+  Hosts hosts(ask_briefly, "", IfUnknown::kStandIn);
   return parse_show(read_text_file(file), file, &hosts);
 }
 

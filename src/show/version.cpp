@@ -43,7 +43,7 @@ std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& or
                                const ShowFile* in_force, const NameService& names) {
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
-  Hosts hosts(names, before.hosts);
+  Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
   Show show = parse_pinned_show(text, origin, &hosts, before.pins);
   ShowFile file{.text = std::move(text),
                 .hosts = hosts.to_text(),
@@ -53,7 +53,7 @@ std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& or
 }
 
 Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const LocalSettings& local) {
-  Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
+  Hosts hosts = Hosts::as_remembered(no_names, file.hosts + local.hosts);
   Show show = parse_pinned_show(file.text, local.origin, &hosts, file.pins);
   lay_over(show, local);
   for (auto& [production_id, production] : show.productions) {
@@ -107,7 +107,11 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
 
 ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
                                   const NameService& names) {
-  return pack(read_text_file(file), file, in_force, names).first;
+  const HostTable known = read_host_table(in_force != nullptr ? in_force->hosts : "");
+  const auto ask_if_new = [&](const std::string& name) {
+    return known.contains(name) ? std::nullopt : names(name);
+  };
+  return pack(read_text_file(file), file, in_force, ask_if_new).first;
 }
 
 ShowFile pack_show_text(std::string text, const ShowFile* in_force) {

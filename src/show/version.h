@@ -67,10 +67,10 @@ bool is_approved(const ShowFile& file, ShowId show, const PublicKey& key);
 /// Reads the file and its stills, and asks the name service. It keeps the pins and the key of `in_force`, if
 /// there is one, and its stills and addresses of hosts that cannot be found now.
 ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force,
-                   const NameService& names = ask_system);
-/// The same, with no stills, which may be slow to read.
+                   const NameService& names = ask_briefly);
+/// The same, with no stills, which may be slow to read. Nor does it ask for a name that `in_force` has.
 ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
-                                  const NameService& names = ask_system);
+                                  const NameService& names = ask_briefly);
 /// The same with no disk or name service, so with no stills' files and no host names.
 ShowFile pack_show_text(std::string text, const ShowFile* in_force = nullptr);
 

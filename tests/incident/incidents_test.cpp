@@ -616,6 +616,20 @@ TEST_F(TwoFaults, ATwinOrDeskThatStaysDownAfterAPowerCutIsAnIncidentOfItsOwn) {
   EXPECT_EQ(cost_in_words(incidents[1]), "about 3000 frames on 3 outputs");
 }
 
+TEST_F(TwoFaults, AnOrderlyStopOfTheShowIsANoticeAndOfOneRouterIsNone) {
+  Facts facts;
+  const auto with_stop_of = [&](const char* name) {
+    const Fact outage = own_outage(*show, show->nodes.at(id_of(name)), 2, kDawn + 19500ms, kDawn + 40s);
+    facts.push_back(std::make_shared<const Fact>(as_orderly_stop(outage)));
+    return Incidents(facts, kDawn + 100s).find({}).incidents;
+  };
+  EXPECT_TRUE(with_stop_of("london/r1").empty());
+  const std::vector<Incident> incidents = with_stop_of("london/r2");
+  ASSERT_EQ(incidents.size(), 1);
+  EXPECT_EQ(incidents[0].title, "The show was stopped at london/r1 and london/r2");
+  EXPECT_EQ(incidents[0].start, kDawn + 20s);
+}
+
 TEST_F(TwoFaults, TheTimeOnAirBetweenTwoPowerCutsIsNotLost) {
   Facts facts;
   for (const char* name : {"london/r1", "london/r2", "london/r3"}) {

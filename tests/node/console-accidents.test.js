@@ -313,4 +313,60 @@ describe("the console makes no cut by accident", () => {
     assert.deepEqual(await anna.takes(), []);
     assert.deepEqual(anna.errors, []);
   });
+
+  test("Back returns to the view before", async () => {
+    for (const view of ["wall", "engineer"]) await anna.page.click(`a[href="#${view}"]`);
+    await anna.page.goBack();
+    await anna.page.waitForSelector("#wall");
+    await anna.page.goBack();
+    await anna.page.waitForSelector("#gallery");
+  });
+
+  test("a deleted page can be brought back", async () => {
+    const pages = { Goals: ["v1/cam2", "v1/cam1"] };
+    await show.call("/v1/page-edits", { pages }, token);
+    await anna.reload();
+    for (const button of [
+      "#pages >> text=Goals",
+      "#edit-page",
+      "#delete-page",
+      "#new-page",
+      "#restore-page",
+      "#save-page",
+    ])
+      await anna.page.click(button);
+    await anna.page.waitForSelector("#page-editor", { state: "hidden" });
+    assert.deepEqual((await show.call("/v1/pages", undefined, token)).body.pages.Goals, pages.Goals);
+  });
+
+  test("the holder of a lock is told when it is broken, in words that fit a laptop and a phone", async () => {
+    const row = anna.page.locator("#outputs [aria-current=true]");
+    const output = await row.getAttribute("aria-label");
+    await anna.press("l");
+    await row.getByText("locked by anna").waitFor();
+    const supervisor = await show.admit("sam", "-p", "*", "--supervisor");
+    await show.call("/v1/locks", { output, locked: false, force: true }, supervisor);
+    await anna.says("#refusal", "Your lock was ended elsewhere");
+    for (const width of [1280, 390]) {
+      await anna.page.setViewportSize({ width, height: 720 });
+      const cutOff = await anna.page.$$eval("html, #gallery, #refusal > *", (all) =>
+        all.filter((each) => each.scrollWidth > each.clientWidth).map(({ id }) => id),
+      );
+      assert.deepEqual(cutOff, []);
+    }
+  });
+
+  test("a take that no router answers says so at once", async () => {
+    await anna.press("2");
+    await anna.page.waitForSelector(".tile.preview");
+    await sleep(SETTLE_MS);
+    const routers = ["london/r1", "london/r2", "london/r3"];
+    for (const name of routers) show.signal(name, "SIGSTOP");
+    try {
+      await anna.press("Space");
+      await anna.says("#refusal", "No answer yet");
+    } finally {
+      for (const name of routers) show.signal(name, "SIGCONT");
+    }
+  });
 });

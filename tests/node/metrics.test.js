@@ -77,4 +77,13 @@ describe("monitoring", () => {
     show.start("london/r2");
     await eventually(async () => (await show.scrape("london/desk", "/health")).status === 200);
   });
+
+  test("`framelock reload` fails only if the node refuses its file", () => {
+    const reload = () => show.run("reload", String(show.processes.get("london/r1")?.pid)).status;
+    const text = fs.readFileSync(show.file, "utf8");
+    fs.appendFileSync(show.file, "\na slip of the hand");
+    assert.equal(reload(), 1);
+    fs.writeFileSync(show.file, text);
+    assert.equal(reload(), 0);
+  });
 });

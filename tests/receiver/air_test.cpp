@@ -1,5 +1,4 @@
 // What a receiver says that viewers get, and what a desk makes of several receivers.
-#include <gtest/gtest-spi.h>
 
 #include "desk/air_watch.h"
 #include "link/rig.h"
@@ -101,7 +100,7 @@ TEST_F(AirOfAReceiver, IsPartialWhileOneDestinationOfTwoCannotBeSetUp) {
   EXPECT_TRUE(said.is_partial);
 }
 
-TEST(AirOfSound, KnownBugTellsOfOneSilentLevelOfTwo) {
+TEST(AirOfSound, TellsOfOneSilentLevelOfTwo) {
   const ShowPtr show =
       parse_show(small_show() + R"(sound = [{ format = "L24/48000/2" }, { format = "L24/48000/2" }])");
   const Output& output = show->outputs.at(id_of(kOutput));
@@ -121,7 +120,7 @@ TEST(AirOfSound, KnownBugTellsOfOneSilentLevelOfTwo) {
   };
   ASSERT_EQ(with_silent(0), kOnAir);
   ASSERT_EQ(with_silent(2), kSilent);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(with_silent(1), kSilent), "with_silent");
+  EXPECT_EQ(with_silent(1), kSilent);
 }
 
 TEST(AirOfTwins, IsThatOfTheBetterAndIsUnheardWithinASecondOfTheirHubsSilence) {

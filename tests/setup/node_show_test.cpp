@@ -428,27 +428,83 @@ TEST_F(Folder, AppliesANewSlateUnderAnOldName) {
   EXPECT_FALSE(request) << "a version keeps the slate that has gone from the folder";
 }
 
-TEST_F(Folder, KeepsItsHostsWhileTheNameServerIsDownOrUnsureAndFollowsOneThatHasMoved) {
-  const std::string named = replaced(first, "10.1.1.1:7000", "wembley.example:7000");
-  reload(replaced(named, "outputs = 3", "outputs = 4"));
-  commit();
-  const auto start_with = [&](const std::optional<std::vector<std::string>>& ips) {
-    names = [ips](const std::string& /*name*/) -> std::optional<std::vector<Address>> {
-      if (!ips) return std::nullopt;
+/// Its gateway v1 and its first two routers have names.
+class NamedFolder : public Folder {
+ protected:
+  NamedFolder() {
+    for (const auto& [name, ip] : zone) first = replaced(first, ip + ":", name + ":");
+    names = [this](const std::string& name) {
+      ++questions;
       std::vector<Address> addresses;
-      for (const std::string& ip : *ips) addresses.push_back(*Address::parse_ip(ip));
+      for (const auto& [known, ip] : zone) {
+        if (known == name) addresses.push_back(Address::parse_ip(ip).value());
+      }
       return addresses;
     };
-    start("v1");
-    return node->self().paths.at(1).bind.ip_string();
-  };
-  EXPECT_EQ(start_with(std::nullopt), "10.1.1.1");
+    edit(first);
+  }
+  Step follow(bool do_peers_answer) {
+    return node->follow_names(names, [=](const NodeConfig& /*peer*/) { return do_peers_answer; });
+  }
+  std::string ip_of(const char* name) const {
+    return node->show()->nodes.at(id_of(name)).paths.at(1).address.ip_string();
+  }
+
+  std::multimap<std::string, std::string> zone{
+      {"wembley", "10.1.1.1"}, {"r1", "10.2.1.1"}, {"r2", "10.2.1.2"}};
+  int questions = 0;
+};
+
+TEST_F(NamedFolder, AsksNothingAtAStartAndKeepsNamesThatHaveGoneOrAreUnsure) {
+  zone = {{"r1", "10.9.1.1"}, {"r1", "10.9.1.2"}};
+  questions = 0;
+  start("v1");
+  reload(first);
+  EXPECT_EQ(questions, 0);
+  EXPECT_EQ(follow(false), Step::kNone);
+  EXPECT_EQ(ip_of("london/r1") + " " + ip_of("v1"), "10.2.1.1 10.1.1.1");
   EXPECT_EQ(alarms(), "");
-  EXPECT_EQ(start_with({{"10.1.1.1", "10.1.1.2", "10.1.1.3"}}), "10.1.1.1");
-  EXPECT_THAT(alarms(), HasSubstr("has several addresses"));
-  EXPECT_EQ(start_with(std::vector<std::string>{"10.1.1.2"}), "10.1.1.2");
-  node->reread();
-  EXPECT_EQ(node->next_request(std::nullopt).value().hosts, "10.1.1.2 wembley.example\n");
+}
+
+TEST_F(NamedFolder, FollowsPeersOnceTheyAreSilentAndRemembersWhere) {
+  std::swap(zone.find("r1")->second, zone.find("r2")->second);
+  EXPECT_EQ(follow(true), Step::kNone);
+  EXPECT_EQ(follow(false), Step::kReload);
+  EXPECT_EQ(ip_of("london/r1"), "10.2.1.2");
+  zone.clear();
+  start("v1");
+  EXPECT_EQ(ip_of("london/r1"), "10.2.1.2");
+}
+
+TEST_F(NamedFolder, AppliesAChangeAfterTwoRoutersHaveMovedAndBindsNoAddressThatItLacks) {
+  zone = {{"wembley", "192.0.2.9"}, {"r1", "192.0.2.1"}, {"r2", "192.0.2.2"}};
+  reload(replaced(first, "outputs = 3", "outputs = 4"));
+  EXPECT_EQ(commit(), Step::kReload);
+  zone.clear();  // The version has told it.
+  EXPECT_EQ(follow(false), Step::kReload);
+  EXPECT_EQ(ip_of("london/r2") + " " + ip_of("v1"), "192.0.2.2 10.1.1.1");
+}
+
+TEST_F(NamedFolder, WaitsForANewNodesNameAndRefusesASlipInAnother) {
+  reload(replaced(first, "r1:", "rl:"));
+  EXPECT_THAT(alarms(), HasSubstr("rl is not a known host"));
+  edit(small_show() + venue_text(3, 1));
+  reload(first + replaced(venue_text(3, 1), "10.1.3.1", "anfield"));
+  commit();
+  EXPECT_THAT(alarms(), HasSubstr("name_unknown: anfield"));
+  zone.emplace("anfield", "10.1.3.1");
+  EXPECT_EQ(follow(false), Step::kReload);
+  EXPECT_EQ(ip_of("v3") + alarms(), "10.1.3.1");
+}
+
+TEST_F(NewFolder, KeepsItsHomeUnderStoresIfNothingCanBeMadeBesideTheFile) {
+  // Not even root can write there.
+  const fs::path beside = scratch / "stores";
+  fs::create_symlink("/proc/sys/kernel/ostype", beside);
+  edit("stores = \"data\"\n" + first + "a slip of the hand\n");
+  EXPECT_EQ(state_folder(file), scratch / "data");
+  fs::remove(beside);
+  EXPECT_EQ(state_folder(file), beside);
 }
 
 TEST_F(Folder, MeetsAtTheAddressesOfAnEditedFileUntilTheRoutersSayOtherwise) {
