@@ -8,40 +8,26 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A disk put back to when its partner dropped out | `Starts.KnownBug*` |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
-| A rehearsal on a copy of the stores | `KnownBug.ARehearsalThatBegan*` |
-| A spare's pages, and its cuts before it joins or of other productions | `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost. `SpareDisk.KnownBug*` |
+| A rehearsal's store at the upgrade | `KnownBug.ARehearsalThatBegan*`. `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost |
 | An earlier file wakes its own schedule, or begins afresh | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
 | An edit with the upgrade from 1.0.0 | None. A router has no file to compare it with |
-| Such a hub holds up the next cold start | `returning_hub_holds_up_a_cold_start`, and with `--log` for the false row |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
-| A router whose state differs | `Divergence.KnownBug*` |
-| A cut while all disks hang | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
-| An export lacks a moved production's cuts | `MoveToNewMachines.KnownBugTheLog*` |
-| A trial's desk puts the log in doubt | `MoveToNewMachines.KnownBugADesk*` |
 
 | commands and reloads | test |
 | --- | --- |
-| Undated takes | "with no date are refused" in `stale-takes.test.js`, `fresh_take_refused_with_an_old_one` |
-| A press within the lead at a slow rate | `SlowRate.KnownBug*` |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
-| Unlike legs | `unlike_twin_legs`, with and without `--settings` |
-| A level flips during a reload | `sound_flaps_in_a_reload` |
-| A stray encoder | `stray_airs_in_a_pause` |
-| Wrong timestamps, and a free camera's pause | `Numberer.KnownBug*` |
-| The wrong pitch | `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
-| A first cue long behind a marker | `DataIn.WithNoRoom*` shows that it is counted |
 | Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
-| The hand-off's formats, its ffmpeg's stall, and a twin that dies at once | `HandOff.KnownBug*`, `hand_off_hangs_up_when_ffmpeg_stalls`, `hand_off_dark_if_its_twin_dies_at_once` |
+| A hand-off's level of over 8 channels cannot be joined in mid-call | `HandOff.KnownBug*` |
 
 | lost and late frames | test |
 | --- | --- |
@@ -51,7 +37,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
 | Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
-| A wrong key at twins under two faults | `TableSearch.*AtTwins` fails with `TABLE_SEEDS=1014-1014`, and with 1071, 1502 and 1565 |
 | A delay that keeps coming back | `TwinStream.KnownBugADelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
@@ -62,8 +47,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | clocks | test |
 | --- | --- |
-| A show that began on a wrong time | `KnownBug.AShowThatBegan*` |
-| A start behind a queue, and its mirror | `KnownBug.ANodeWithAWrongHostStarts*`, `KnownBug.ANodeWhose*`, `symmetric_route_blamed_on_a_queue` |
 | A slow lock | `KnownBug.ANodeWithAWrongHostOn*` |
 | A lead of over 500 ms | `Budget.KnownBug*` |
 
@@ -74,13 +57,13 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | status and security | test |
 | --- | --- |
-| An incident's start, and a second fault | `OneFault.KnownBug*`, `TwoFaults.KnownBug*` |
-| An incident that is dated ahead | `OneFault.KnownBugThatStood*` |
+| A second fault is put to the first | `TwoFaults.KnownBug*` |
+| An incident that is dated ahead | None. `OneFault.ThatStoodOnATime*` shows that it stays over |
 | A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |
 | Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
 | Copies draw a path away | `Refusals.KnownBug*` |
 
-Where a line of the README names several triggers of one cause, the test has one of them.
+Where a line of the README names several triggers of one cause, the test has one of them. What cannot be helped is a limit, and [its tests are listed apart](wrong-answers.md).
 
 ## Seen before, and not shown by a test
 

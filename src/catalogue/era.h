@@ -1,6 +1,7 @@
 // A first start and an ordered one are one act, which begins a schedule's next era (docs/catalogue.md).
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "wire/id.h"
@@ -16,7 +17,6 @@ struct Era {
   std::uint64_t number = 0;
   std::array<Id, 3> routers{};
   std::array<Ticket, 3> tickets{};  ///< As each router drew it. One that is absent has none.
-  bool is_fresh = false;            ///< It begins on no state, whatever the routers hold.
 
   bool operator==(const Era&) const = default;
 };
@@ -25,11 +25,17 @@ struct Era {
 /// show alone that its disk is of an earlier one. `added` is as in Production.
 constexpr std::uint64_t first_era(std::uint64_t added) { return added << 20; }
 
+constexpr bool was_ordered(std::uint64_t era) { return era % first_era(1) != 0; }
+
 /// An order for the catalogue goes on to the next million, so its versions outrank any that routers which
 /// were cut off have made meanwhile.
 inline constexpr std::uint64_t kVersionsInEra = 1'000'000;
 
 constexpr std::uint64_t catalogue_era_of(std::uint64_t version) { return version / kVersionsInEra + 1; }
+/// The eras that a catalogue records outrank those of the catalogues before it, which it may not know of.
+constexpr std::uint64_t least_era(std::uint64_t added, std::uint64_t version) {
+  return first_era(added) + (std::min<std::uint64_t>(catalogue_era_of(version) - 1, 1023) << 10);
+}
 /// The version with which the catalogue starts afresh after that one, or is founded after none.
 constexpr std::uint64_t version_after_order(std::uint64_t follows) {
   return follows == 0 ? 1 : catalogue_era_of(follows) * kVersionsInEra + 1;

@@ -25,6 +25,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kApply:
     case Topic::kFounding:
     case Topic::kAdoptionRequest:
+    case Topic::kSeatingsRequest:
       return true;
     case Topic::kCommand:
     case Topic::kAsRun:
@@ -52,6 +53,8 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kFoundingAnswer:
     case Topic::kEraRequest:
     case Topic::kEra:
+    case Topic::kSeatCall:
+    case Topic::kSeatAnswer:
       return role == Role::kRouter;
     case Topic::kAir:
     case Topic::kSound:
@@ -62,6 +65,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kAllowances:
       return role == Role::kReceiver;
     case Topic::kNack:
+    case Topic::kSeatings:
       return role == Role::kRouter || role == Role::kReceiver;
     case Topic::kSubscriptions:
       return role == Role::kRouter || role == Role::kDesk;

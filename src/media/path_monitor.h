@@ -16,7 +16,7 @@ struct PathLoad {
 
 class PathMonitor {
  public:
-  PathMonitor(Node& node, Mailbox<TrafficCount>& sent) : node_(node), sent_(sent) {}
+  PathMonitor(Node& node, TrafficNews& sent) : node_(node), sent_(sent) {}
 
   /// Takes in the workers' counts. Call it several times a second.
   void collect(MonoTime now);
@@ -67,9 +67,13 @@ class PathMonitor {
     MonoTime heard;
   };
   Peer* peer_of(Id node);
+  /// `passages` are of the report's interval, if that is newly settled.
+  void note_joint_trouble(MonoTime now, Peer& peer, const ReceiverReport& report,
+                          const std::vector<JointTrouble::Passage>* passages) const;
 
   Node& node_;
-  Mailbox<TrafficCount>& sent_;
+  TrafficNews& sent_;
+  RecentStandstills standstills_;
   std::map<Id, std::map<Id, Peer>> sites_;
   BlockedPaths blocked_{node_};
 };

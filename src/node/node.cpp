@@ -6,6 +6,8 @@
 #include "node/join.h"
 #include "node/own_status.h"
 #include "node/reach.h"
+#include "node/seatings.h"
+#include "node/time_note.h"
 #include "node/versions.h"
 
 namespace framelock {
@@ -16,12 +18,21 @@ struct Node::Parts final : Mesh::Owner {
         setup(std::move(made_with)),
         mesh(setup.self, setup.host.random(), setup.keyring, setup.host.port(kControlThread), *this),
         clock(setup.self),
-        versions(whole, setup.records) {
+        time_note(setup.records),
+        versions(whole, setup.records),
+        seatings(whole, setup.records) {
+    if (const auto earlier = time_note.read()) clock.recall(*earlier);
     versions.show_key = setup.show_key;
     use(setup.show);
   }
 
-  void use(const ShowPtr& show) {
+  void use(const ShowPtr& file) {
+    seatings.on_file(file);
+    lay_seats_over_file();
+  }
+
+  void lay_seats_over_file() {
+    const ShowPtr show = seatings.take_show();
     mesh.set_show(show);
     clock.set_show(show);
     setup.show = show;
@@ -37,6 +48,9 @@ struct Node::Parts final : Mesh::Owner {
   }
 
   void deliver(MonoTime now, const Message& message) override {
+    if (now < versions.edit_awaited_until &&
+        (message.topic == Topic::kWatch || message.topic == Topic::kCommand))
+      return;
     if (message.topic == Topic::kStatusRequest) {
       node.send(now, message.from, Topic::kStatus, node.status(now));
     } else if (message.topic == Topic::kReachRequest) {
@@ -49,6 +63,8 @@ struct Node::Parts final : Mesh::Owner {
       bad_messages += versions.on_message(now, message) ? 0 : 1;
     } else if (message.topic == Topic::kPartRequest || message.topic == Topic::kPart) {
       bad_messages += versions.parts().on_message(now, message) ? 0 : 1;
+    } else if (message.topic == Topic::kSeatingsRequest || message.topic == Topic::kSeatings) {
+      bad_messages += seatings.on_message(now, message) ? 0 : 1;
     } else if (message.topic == Topic::kApplyAnswer) {
       tell_all<ApplyReply>(now, appliers, message);
     } else if (message.topic == Topic::kFoundingAnswer) {
@@ -62,7 +78,8 @@ struct Node::Parts final : Mesh::Owner {
 
   static bool is_about_versions(Topic topic) {
     return topic == Topic::kApply || topic == Topic::kFounding || topic == Topic::kEraRequest ||
-           topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption;
+           topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption ||
+           topic == Topic::kSeatCall || topic == Topic::kSeatAnswer;
   }
 
   template <class Reply>
@@ -99,11 +116,15 @@ struct Node::Parts final : Mesh::Owner {
 
   void tell_versions(MonoTime now) {
     mesh.tell_versions(now, {versions.published_number(), setup.show->version,
-                             static_cast<std::uint32_t>(setup.show->digest)});
+                             static_cast<std::uint32_t>(setup.show->digest), seatings.digest()});
   }
 
   void hear_of_newer_version(const NodeConfig& peer) override {
     if (peer.role == Role::kRouter) versions.hear_of_newer(peer.id);
+  }
+
+  void hear_of_seats(MonoTime now, const NodeConfig& peer, std::uint32_t digest) override {
+    seatings.hear_digest(now, peer, digest);
   }
 
   void answer_join(const Batch& from, Bytes request) {
@@ -128,6 +149,7 @@ struct Node::Parts final : Mesh::Owner {
     clock.update(now, setup.host.wall(now));
     clock_at = clock.timebase().locked ? mesh.slow_beat_after(now) : beat_after(now);
     timebase.publish(clock.timebase());
+    if (clock.is_proven()) time_note.follow(clock.timebase());
     mesh.keep_for_clock(now, clock.probing(now));
   }
 
@@ -135,9 +157,11 @@ struct Node::Parts final : Mesh::Owner {
   NodeSetup setup;
   Mesh mesh;
   Clock clock;
+  TimeNote time_note;
   MonoTime clock_at = MonoTime::min();
   std::optional<MonoTime> latest;
   Versions versions;
+  Seatings seatings;
   std::list<Applier> appliers;
   std::list<FoundingCall> founding_calls;
   std::uint64_t bad_messages = 0;
@@ -165,10 +189,16 @@ MonoTime Node::poll(MonoTime now) {
   parts_->update_clock(now);
   parts_->mesh.poll(now);  // Before the role's work, which would age the probes' timestamps.
   for (const auto& job : parts_->jobs.take()) job(now);
+  if (parts_->seatings.have_moved()) {
+    parts_->lay_seats_over_file();
+    on_show(now);
+  }
   const MonoTime role_at = on_poll(now);
+  parts_->seatings.poll(now);
   const MonoTime versions_at = parts_->poll_versions(now);
   parts_->tell_versions(now);
   parts_->mesh.flush(now);
+  if (parts_->seatings.have_moved()) return now;
   return std::min({role_at, versions_at, parts_->clock_at, parts_->mesh.poll_at()});
 }
 
@@ -189,18 +219,24 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
 }
 
 void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
-  const Digest digest = digest_of(file);
-  post([this, digest, file = std::move(file), done = std::move(done)](MonoTime now) mutable {
-    if (begins_catalogue(file)) {
-      parts_->founding_calls.emplace_back(*this, now, digest, std::move(file), std::move(done));
+  Pins pins = file.pins;
+  framelock::Parts held;
+  FileListing listing = take_apart(std::move(file), held);
+  post([this, pins = std::move(pins), listing = std::move(listing), held = std::move(held),
+        done = std::move(done)](MonoTime now) {
+    if (begins_catalogue(listing.approval)) {
+      parts_->founding_calls.emplace_back(*this, now, pins.catalogue, listing, held, done);
+    } else if (auto losses = seats_lost_by(pins, listing.approval, show()); !losses.empty()) {
+      done({ApplyResult::kRefused, show().version, std::move(losses)});
     } else {
-      parts_->appliers.emplace_back(*this, now, digest, std::move(file), std::move(done));
+      parts_->appliers.emplace_back(*this, now, listing, held, done);
     }
   });
 }
 
 VersionPtr Node::version() const { return parts_->versions.published(); }
 Versions& Node::versions() { return parts_->versions; }
+Seatings& Node::seatings() { return parts_->seatings; }
 
 void Node::set_on_version(std::function<void(VersionPtr)> on_version) {
   parts_->versions.on_version = std::move(on_version);

@@ -61,12 +61,22 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
   for (const Id source : recipe.flows) {
     if (!layers.grains.emplace_back(grain_of(source))) layers.missing = source;
   }
+  if (config.essence == Essence::kData && !layers.missing)
+    layers.may_vary |= is_partial_data(layers.grains.front()->bytes);
   if (recipe.outgoing == Id{} || layers.missing) return layers;
   GrainPtr outgoing = grain_of(recipe.outgoing);
   layers.lacks_outgoing = !outgoing;
   layers.may_vary |= !outgoing;
   if (outgoing) layers.grains.push_back(std::move(outgoing));
   return layers;
+}
+
+const Show& settings_at(const RouterPlan& plan, Id flow, FrameNumber frame) {
+  const Show& show = *plan.show;
+  const Output& output = show.outputs.at(show.output_flows.at(flow).output);
+  const OutputCuts* cuts = cuts_of(lookup(plan.cut_lists, output.production), output.id);
+  const Cut* cut = cuts != nullptr ? cut_at(*cuts, frame) : nullptr;
+  return cut != nullptr ? cut->settings_of(flow, show) : show;
 }
 
 ShowTime when_to_fetch(const RouterPlan& plan, const ReceiptBook& receipts, const Need& need,

@@ -9,6 +9,7 @@
 #include "schedule/horizons.h"
 #include "schedule/nomination.h"
 #include "schedule/peer.h"
+#include "schedule/settling_lead.h"
 #include "schedule/slots.h"
 
 namespace framelock::schedule {
@@ -44,14 +45,15 @@ class Member {
   void receive(MonoTime now, Id from, const Report& report);
   /// The last poll's save is on disk.
   void saved() { archive_.finish_save(); }
-  /// Lets a start go ahead in spite of a doubt. It does nothing unless `needs_order()`.
-  void give_order();
-  void on_new_file() { founding_.judge_again(); }
+  /// Lets a start wind the schedule back. It does nothing unless the doubt is Doubt::kAhead.
+  void give_order() { founding_.give_order(); }
   /// Draws and saves a ticket for an era that is called for, unless it has one. It carries on meanwhile.
   void draw_ticket(std::uint64_t era);
   /// The catalogue has recorded that era, so earlier ones are over. Tell each new Member, until it has
   /// joined.
   void found(const Era& era);
+  /// That era has begun, on whichever routers.
+  void hear_of_era(std::uint64_t era) { papers_.era = std::max(papers_.era, era); }
 
   Effects poll(MonoTime now, const Conditions& conditions);
 
@@ -75,6 +77,8 @@ class Member {
   bool trusted() const { return joined() && !in_dispute_ && !cross_check_.is_outvoted(); }
   /// Another process with this router's name has taken its seat, and this one must exit.
   bool replaced() const { return replaced_; }
+  /// The routers of which two processes have held one ticket at once, and when it last heard so.
+  const std::map<Id, MonoTime>& clones() const { return clones_; }
   /// Nothing starts until an engineer says so, or the third router comes.
   bool needs_order() const { return doubt() != Doubt::kNone; }
   Doubt doubt() const;
@@ -154,11 +158,6 @@ class Member {
   std::optional<Claim> next_claim(MonoTime now) const;
 
   // member_votes.cpp
-  struct SettlingLead {
-    Duration settled{};
-    Duration last{};
-    MonoTime settles = kNever;
-  };
   MonoTime vote(MonoTime now, const Conditions& conditions);
   Conditions lenient_conditions(MonoTime now, Conditions conditions, SettlingLead& lead) const;
   void close(MonoTime now, FrameNumber closing, const Conditions& conditions);
@@ -168,6 +167,7 @@ class Member {
 
   // member_reports.cpp
   void send_reports(MonoTime now, const Conditions& conditions, Effects& effects);
+  Effects last_words(MonoTime now) const;
   std::optional<Report> report_to(Id router, MonoTime now, const Standing& mine);
   const Ledger* ledger_for(const Caller& caller) const;
   bool needs_catching_up(int peer, MonoTime now) const;
@@ -189,7 +189,9 @@ class Member {
   PerMember<Hop> links_{};
   MonoTime troubled_at_ = MonoTime::min();
   MemberCounters counters_;
+  std::map<Id, MonoTime> clones_;
   bool replaced_ = false;
+  bool has_met_its_clone_ = false;
   bool stopped_ = false;
 
   // Only while starting.
@@ -208,8 +210,7 @@ class Member {
   bool has_heard_a_vote_ = false;
   bool is_unseated_ = false;  ///< A report has shown that another life has its seat.
   MonoTime committed_at_;
-  std::optional<Life> unfit_partner_;  ///< It is stalled beside this one, and they could not start alone.
-  bool is_ordered_to_leave_ = false;
+  bool has_unfit_partner_ = false;  ///< It is stalled beside one router, and they could not start alone.
   std::optional<Nomination> nomination_;
   FrameNumber claim_offered_ = kNoTick;
   std::pair<FrameNumber, std::uint64_t> unanswered_{};  ///< A tick, and the count of commands after it.

@@ -63,6 +63,10 @@ class NodeShow {
   std::optional<bool> is_reload_refused() const {
     return wish_.kind() == Wish::Kind::kReload ? std::nullopt : std::optional(!wish_.refusal().empty());
   }
+  /// A supervisor's order has found the catalogue waiting, while the node had that version.
+  void order_catalogue(std::uint64_t version);
+  /// Whether it is applying an edit that was made while the show was stopped.
+  bool is_edit_pending() const { return wish_.kind() == Wish::Kind::kStartOffAir && file_.is_edited(); }
 
   /// A file that the node should now ask the catalogue for, if there is one. `now` is as for `check_reload`.
   std::optional<ShowFile> next_request(std::optional<ShowTime> now);

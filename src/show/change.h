@@ -13,6 +13,8 @@ struct ChangeOptions {
   std::string by;
   std::optional<ShowTime> now;    ///< As for `check_reload`.
   bool orders_catalogue = false;  ///< As in Approval. It needs `force`.
+  /// In place of its pinned routers, unless the file names some.
+  std::optional<std::array<Id, 3>> catalogue;
 };
 
 struct Change {
@@ -24,6 +26,9 @@ struct Change {
 /// Throws an InputError if the file has a mistake, or may not follow `in_force`.
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
                       const ChangeOptions& options, const NameService& names = ask_briefly);
+
+/// The file in force, signed as an order for the catalogue to start again.
+ShowFile prepare_order(const Version& in_force, const ShowKey& key, const std::string& by);
 
 /// Why the node must start again to go from one show to the other. Empty if a reload will do.
 std::optional<std::string> why_restart(const Show& from, const NodeConfig& node, const Show& to);

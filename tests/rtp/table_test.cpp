@@ -1,6 +1,7 @@
 // What a camera's table keeps together, at twin gateways and at a lone one.
 #include <gmock/gmock.h>
 
+#include "media/grain.h"
 #include "rtp/free_venue.h"
 
 namespace framelock::rtp {
@@ -72,6 +73,24 @@ TEST(Table, KeepsTwoTimestampsOfDataInTheirFrameThoughOneTwinHearsThemUnevenly) 
   EXPECT_EQ(expect_together(venue, 150), 0);
 }
 
+TEST(Table, OfTwinsTwoVersionsOfDataOnlyOneIsCalledWhole) {
+  FreeVenue venue({}, 2, 3);
+  venue.has_second_stamp = true;
+  venue.run_for(2s);
+  venue.data.clear();
+  venue.ways[0].loss[kData] = 0.2;
+  venue.run_for(10s);
+  venue.ways = {};
+  venue.run_for(1s);
+  int with_two = 0;
+  for (const auto& [frame, versions] : venue.data) {
+    with_two += versions.size() == 2 ? 1 : 0;
+    ASSERT_EQ(
+        std::ranges::count_if(versions, [](const Buffer& data) { return !is_partial_data(data.size()); }), 1);
+  }
+  EXPECT_GT(with_two, 100);
+}
+
 /// A PC's clock ticks 64 times a second.
 TEST(Table, KeepsDataWithItsPictureUnderCoarseTimestamps) {
   for (unsigned seed = 0; seed < 10; ++seed) {
@@ -93,6 +112,19 @@ TEST(Table, AirsNothingTwiceWhileTheDelayToBothTwinsGrows) {
     for (const auto& frames : venue.frames)
       EXPECT_THAT(frames, testing::Each(testing::Pair(testing::_, SizeIs(1))));
     EXPECT_EQ(expect_together(venue, std::ssize(venue.shots) - 100), 0);
+  }
+}
+
+TEST(Table, OneWildTimestampCostsTwinsAtMostOneMorePicture) {
+  for (const Duration wrong : {15ms, 30ms, 100ms, 1000ms, 60'000ms, -30ms, -1000ms, -60'000ms}) {
+    FreeVenue venue({}, 2, 6);
+    venue.run_for(3s);
+    venue.jump(wrong);
+    venue.run_for(20ms);
+    venue.jump(-wrong);
+    venue.run_for(3s);
+    const auto& pictures = venue.frames[kFill];
+    EXPECT_GE(std::distance(pictures.lower_bound(100), pictures.lower_bound(290)), 190 - 2) << to_ms(wrong);
   }
 }
 
