@@ -48,3 +48,9 @@ It is read from both versions of cgroups, and was tested on files of their form,
 | systemd: a refused reload succeeded | Mended by `framelock reload`, whose signal is answered. `Type=notify-reload` needs systemd 253, and Debian 12 has 252. Running `check` first would miss a refused bundle, and block one behind a stale file. |
 | `::` also takes IPv4 ports | `check` now knows. `IPV6_V6ONLY` would have broken desks and cameras that listen on both by one address. |
 | IPv6 zones are refused | Left. `interface` says the same, and is a machine's own setting, as a zone must be. |
+
+## Single faults that are left
+
+- **A cut link to a hub that only receives.** To lose no frame, a copy must always go round by a third hub, and the window must cover both legs. That adds a far copy for each output and moves playout later, which `survive = "hub"` avoids. It was not built.
+- **Lamps blink when a twin gateway is cut off.** It cannot tell its own cut from the whole venue's, since twins have no control link. Staying silent would end the blink, and leave a stale red whenever both are cut off, which is worse. It needs word over their LAN.
+- **Lamps stay lit after a lone gateway's crash,** until it restarts. A second process could put them out, but not when the machine dies. It was not built.
