@@ -14,8 +14,8 @@
 #include "schedule/sound_levels.h"
 #include "show/reload.h"
 #include "show/secrets.h"
-#include "show/show_file.h"
 #include "show/setting.h"
+#include "show/show_file.h"
 #include "show/version.h"
 
 namespace framelock {

@@ -229,16 +229,16 @@ describe("a match", () => {
     await tab.says("#air", /SILENT.*only silence/);
     await tab.says("#levels .meter", "SILENT");
     await tab.row(CLEAN).getByText("SILENT").waitFor();
-    await tab.says("#state", /^1 of 10 outputs SILENT$/);
+    await tab.says("#state", /^1 of 10 outputs SILENT, 1 SILENT IN PART$/);
     await photograph(tab.page, "gallery");
     await eventually(() => new RegExp(`${CLEAN} +SILENT`).test(show.succeed("status")));
 
     await tab.page.click("nav >> text=Wall");
-    await tab.says("#state", /^1 of 30 outputs SILENT$/);
+    await tab.says("#state", /^1 of 30 outputs SILENT, 1 SILENT IN PART$/);
     await tab.says(`${onWall(CLEAN)} .air`, "SILENT");
-    // One level of two is silent, and so only its own meter says so.
+    await tab.says(`${onWall(DIRTY)} .air`, /SILENT IN PART.*sound 1/);
     await tab.says(`${onWall(DIRTY)} .meter`, "SILENT");
-    await tab.page.waitForSelector(`${onWall(DIRTY)}[data-air=on_air] .meter[data-peaks^="-18,-18,-18"]`);
+    await tab.page.waitForSelector(`${onWall(DIRTY)} .meter[data-peaks^="-18,-18,-18"]`);
     await photograph(tab.page, "wall-silent");
     for (const output of [CLEAN, DIRTY]) await show.take(output, [camera(0, 0)]);
     await tab.says("#state", /^Live$/);

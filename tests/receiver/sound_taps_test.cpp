@@ -68,12 +68,18 @@ TEST(Silence, OnEveryLevelForHalfASecondMakesAnOutputSilent) {
         record.note(now,
                     {.output = output.sound.at(level).flow, .frame = 1, .is_silence = are_silent.at(level)});
     }
-    return record.judge(now, *show, output, {}).state;
+    const Air air = record.judge(now, *show, output, {});
+    return std::pair(air.state, air.is_partial);
   };
-  EXPECT_EQ(state_after(5s, {false, true}), Air::State::kOnAir);
-  EXPECT_EQ(state_after(480ms, {true, true}), Air::State::kOnAir);
-  EXPECT_EQ(state_after(20ms, {true, true}), Air::State::kSilent);
-  EXPECT_EQ(state_after(20ms, {true, false}), Air::State::kOnAir);
+  const std::pair on_air(Air::State::kOnAir, false);
+  const std::pair in_part(Air::State::kSilent, true);
+  EXPECT_EQ(state_after(1s, {false, false}), on_air);
+  EXPECT_EQ(state_after(480ms, {false, true}), on_air);
+  EXPECT_EQ(state_after(5s, {false, true}), in_part);
+  EXPECT_EQ(state_after(480ms, {true, true}), in_part);
+  EXPECT_EQ(state_after(20ms, {true, true}), std::pair(Air::State::kSilent, false));
+  EXPECT_EQ(state_after(20ms, {true, false}), in_part);
+  EXPECT_EQ(state_after(20ms, {false, false}), on_air);
 }
 
 }  // namespace
