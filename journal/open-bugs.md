@@ -58,7 +58,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | status and security | test |
 | --- | --- |
-| One silent level | `AirOfSound.KnownBug*` |
 | A second fault is put to the first | `TwoFaults.KnownBug*` |
 | An incident that is dated ahead | None. `OneFault.ThatStoodOnATime*` shows that it stays over |
 | A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |
