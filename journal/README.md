@@ -26,6 +26,7 @@ The last column names what a later entry has replaced.
 | [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
 | [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
 | [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
+| [shedding-by-rank](shedding-by-rank.md) | A machine that is behind gives up whole flows, in one order that all nodes share. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |

@@ -31,6 +31,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Mend the path's MTU, or lower `mtu` before the next show."},
     {"path_poor", kPath, kSubject, kNotice, "{} is slow or lossy",
      "Find what else uses it, or call that path's provider."},
+    {"overloaded", kCongestion, kWitness, kAtRisk, "Too much work for {}",
+     "Give it more cores or workers, or carry fewer cameras."},
     {"congested", kCongestion, kWitness, kAtRisk, "Full paths from {}",
      "Find what else uses the uplink, or use fewer cameras or a lower rate."},
     {"router_slow", kSlowRouter, kSubject, kAtRisk, "Slow way to {}",
@@ -137,6 +139,9 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Check the receivers in the production's hub, and their LAN."},
     {"tally_stale", kLateness, kWitness, kAtRisk, "Tally is dark at {}",
      "Tell the crew that a dark camera may be on air. Check the venue's paths, and the routers."},
+    {"output_shed", kLateness, kProduct, kAtRisk, "No room for {}",
+     "Mend the overload of the gateway or routers that report one, or cut the output to a camera that is on "
+     "air."},
     {"camera_late", kLateness, kProduct, kAtRisk, "Late frames from {}",
      "Check that camera and its venue's paths. If its slack stays near zero, raise the delay."},
     {"fallback_dead", kFallback, kProduct, kOnAir, "No fallback is left for {}",

@@ -49,7 +49,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
   if (settles) peer->settled = report->interval;
 
   if (report->is_port_full) peer->port_full_until = now + kReportLife;
-  peer->room = report->room;
+  peer->is_crowded = report->is_crowded;
   peer->heard = now;
   bool has_filled = report->is_port_full;
   std::vector<JointTrouble::Passage> passages;
@@ -60,8 +60,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
       has_filled |= traffic.queue <= kFullQueue && *news.queue > kFillingQueue;
       traffic.queue = std::clamp<Duration>(*news.queue, 0ms, kMaxDelay);
       traffic.heard = now;
-      if (traffic.queue > kFullQueue || report->is_port_full || report->room != Room::kEnough)
-        traffic.last_full = now;
+      if (traffic.queue > kFullQueue || report->is_port_full || report->is_crowded) traffic.last_full = now;
     }
     if (const auto passage = settles ? traffic.settle(now, *report->interval, news) : std::nullopt)
       passages.push_back(*passage);
@@ -151,16 +150,11 @@ std::array<PathLoad, kMaxPaths + 1> PathMonitor::loads(MonoTime now, Id site) co
   return loads;
 }
 
-Room PathMonitor::room(MonoTime now, Id site) const {
+bool PathMonitor::is_crowded(MonoTime now, Id site) const {
   const auto* peers = lookup(sites_, site);
-  if (peers == nullptr) return Room::kEnough;
-  for (const Room room : {Room::kOverloaded, Room::kCrowded}) {
-    const auto reports_it = [&](const auto& entry) {
-      return entry.second.room >= room && now - entry.second.heard < kReportLife;
-    };
-    if (std::ranges::count_if(*peers, reports_it) > 1) return room;
-  }
-  return Room::kEnough;
+  return peers != nullptr && std::ranges::count_if(*peers, [&](const auto& entry) {
+                               return entry.second.is_crowded && now - entry.second.heard < kReportLife;
+                             }) > 1;
 }
 
 void PathMonitor::report(Status& status) const {

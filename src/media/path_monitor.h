@@ -30,8 +30,8 @@ class PathMonitor {
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
   /// As JointTrouble::has_exceeded, on the way to any node of the site.
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;
-  /// The worst that two of the site's nodes report. One alone is covered for by the others.
-  Room room(MonoTime now, Id site) const;
+  /// Whether two of the site's nodes say so. One alone is covered for by the others.
+  bool is_crowded(MonoTime now, Id site) const;
   void report(Status& status) const;
 
  private:
@@ -62,7 +62,7 @@ class PathMonitor {
     std::optional<Interval> settled;
     JointTrouble trouble;
     MonoTime port_full_until;
-    Room room = Room::kEnough;
+    bool is_crowded = false;
     MonoTime heard;
   };
   Peer* peer_of(Id node);

@@ -91,7 +91,8 @@ void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source, Durati
   const ShowTime time = node_.timebase().show(now);
   source.settled_to = std::clamp(source.settled_to, time - std::max(source.slowest - kLongRoute, 0ns), time);
   const Interval interval = intervals_before(interval_of(stamp_us(source.settled_to)), kIntervalsToSettle);
-  ReceiverReport report{.is_port_full = is_port_full, .room = room_, .standstills = standstills_.all()};
+  ReceiverReport report{
+      .is_port_full = is_port_full, .is_crowded = is_crowded_, .standstills = standstills_.all()};
   if (now - source.first_arrival > kSettled) report.interval = interval;
   std::uint32_t packets = 0;
   for (const auto& [path, arrivals] : source.paths) {

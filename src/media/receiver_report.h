@@ -19,20 +19,14 @@ struct PathReport {
   Duration longest_way{};    ///< Of the packets of the report's interval.
 };
 
-/// How a router itself is coping, whatever the paths to it.
-enum class Room : std::uint8_t {
-  kEnough,
-  kCrowded,     ///< What it lacks may have been dropped at its own port, and more parity would add to that.
-  kOverloaded,  ///< Its workers cannot keep up.
-};
-
 /// Topic::kReceiverReport.
 struct ReceiverReport {
   std::optional<Interval> interval;  ///< The newest from which no more packets are expected.
   std::vector<PathReport> paths;
   /// Packets from its own hub wait too, so a queue on every path is at its own port.
   bool is_port_full = false;
-  Room room = Room::kEnough;
+  /// What a router lacks may have been dropped at its own port, and more parity would add to that.
+  bool is_crowded = false;
   std::vector<Standstill> standstills;  ///< Its own.
 };
 
@@ -61,7 +55,7 @@ class ReceiverReporter {
 
   /// `lan_wait` is how long packets from its own hub are waiting.
   MonoTime poll(MonoTime now, Duration lan_wait = {});
-  void set_room(Room room) { room_ = room; }
+  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
   /// Whether a queue has just formed on all of a sender's paths. Its word of what it does about that has to
   /// come through the same queue.
   bool is_filling(Id sender) const;
@@ -97,7 +91,7 @@ class ReceiverReporter {
   RecentStandstills standstills_;
   std::map<Id, Source> sources_;
   bool is_port_full_ = false;
-  Room room_ = Room::kEnough;
+  bool is_crowded_ = false;
   MonoTime next_check_;
   MonoTime next_forgetting_;
 };

@@ -158,6 +158,12 @@ MonoTime Sender::wake(MonoTime now) const {
   return next_batch_ <= now + (is_hurried ? kHurriedRunAhead : run_ahead) ? now : next_batch_;
 }
 
+Duration Sender::lag(MonoTime now) const {
+  Duration lag{};
+  for (const Job& job : jobs_) lag = std::max(lag, now - job.transmission.finish_by);
+  return lag;
+}
+
 bool Sender::is_sending(Id flow, FrameNumber frame, Id peer) const {
   const auto goes_to_peer = [&](const SymbolGroup& group) {
     return std::ranges::count(group.lanes, peer, &Lane::peer) > 0;

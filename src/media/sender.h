@@ -77,6 +77,8 @@ class Sender {
   bool is_sending(Id flow, FrameNumber frame, Id peer) const;
   /// When there is next something to do.
   MonoTime wake(MonoTime now) const;
+  /// How long ago the latest of its frames should have left.
+  Duration lag(MonoTime now) const;
 
  private:
   struct Job {

@@ -23,11 +23,12 @@ class StandstillWatch {
     polled_ = polled;
     due_ = std::max(polled, due);
   }
-  /// For the start of the next poll. `time` is the show's at `now`.
+  /// How long it has stood still, at the start of the next poll. Zero if that is in time.
+  Duration length(MonoTime now) const { return now - kLate > due_ ? now - polled_ : 0ns; }
+  /// Likewise. `time` is the show's at `now`.
   std::optional<Standstill> check(MonoTime now, ShowTime time) const {
-    if (now - kLate <= due_) return std::nullopt;
-    const Duration length = now - polled_;
-    return Standstill{time - length, time + std::min(length, kLongestCatchingUp)};
+    if (length(now) == 0ns) return std::nullopt;
+    return Standstill{time - length(now), time + std::min(length(now), kLongestCatchingUp)};
   }
 
  private:

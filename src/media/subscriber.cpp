@@ -89,6 +89,14 @@ void Subscriber::ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_ve
   }
 }
 
+void Subscriber::set_limit(MonoTime now, std::optional<Rank> limit) {
+  if (std::exchange(limit_, limit) == limit) return;
+  for (auto& [venue, asked] : asked_) {
+    asked.urged = now;
+    if (node_.show().nodes.contains(venue)) tell(now, venue, asked);
+  }
+}
+
 void Subscriber::tell(MonoTime now, Id venue, Asked& asked) {
   // The venue decides how closely a link that works is watched, since it is the one that acts on a failure.
   const LinkHealth& link = node_.link(now, venue);
@@ -96,9 +104,12 @@ void Subscriber::tell(MonoTime now, Id venue, Asked& asked) {
   node_.keep(now, venue, link.up ? Attention::kSteady : Attention::kActive);
   const bool is_urgent =
       now == asked.urged || (!has_spare_paths && now - asked.urged < kSubscriptionRepeat / 2);
-  node_.send(now, venue, Topic::kSubscriptions,
-             Subscriptions{++sequence_, asked.subscriptions, out_of_reach_},
-             is_urgent ? Haste::kUrgent : Haste::kRoutine);
+  Subscriptions message{++sequence_, asked.subscriptions, out_of_reach_, {}, limit_};
+  for (const Subscription& subscription : asked.subscriptions) {
+    if (const auto place = places_.find(subscription.flow); place != places_.end())
+      message.places.insert(*place);
+  }
+  node_.send(now, venue, Topic::kSubscriptions, message, is_urgent ? Haste::kUrgent : Haste::kRoutine);
   // With few paths, all the copies of a change may be lost, so it is said again soon.
   asked.next = now - asked.urged < kSubscriptionRepeat / 4 && !has_spare_paths ? now + kSubscriptionRepeat / 8
                                                                                : node_.slow_beat_after(now);
@@ -155,11 +166,13 @@ void Subscriber::sum_up(MonoTime now, Id venue) {
     }
     // A camera that one twin has shed is held back unless the other can send it.
     const auto has = [](const auto& list, const auto& item) { return std::ranges::count(list, item) > 0; };
-    std::erase_if(sum.shed, [&](const auto& shed) {
-      return !has(status.shed, shed) && !has(status.no_signal, shed.second);
-    });
-    std::ranges::copy_if(status.shed, std::back_inserter(sum.shed),
-                         [&](const auto& shed) { return has(sum.no_signal, shed.second); });
+    for (const auto list : {&SourceStatus::shed, &SourceStatus::off_air}) {
+      std::erase_if(sum.*list, [&](const auto& shed) {
+        return !has(status.*list, shed) && !has(status.no_signal, shed.second);
+      });
+      std::ranges::copy_if(status.*list, std::back_inserter(sum.*list),
+                           [&](const auto& shed) { return has(sum.no_signal, shed.second); });
+    }
     // A camera is as late as at the quicker of the twins that have it.
     std::erase_if(sum.latencies, [&](const auto& entry) {
       return !status.latencies.contains(entry.first) && !has(status.no_signal, entry.first);

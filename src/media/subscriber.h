@@ -16,6 +16,11 @@ class Subscriber {
   /// Replaces all that this node wants. A venue is told at once if it must soon send more, or may stop.
   void ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_venue,
            const std::vector<Id>& out_of_reach = {});
+  /// They go with the next message to each venue.
+  void set_places(Places places) { places_ = std::move(places); }
+  const Places& places() const { return places_; }
+  /// As Admission::limit. Venues hear of a new one at once.
+  void set_limit(MonoTime now, std::optional<Rank> limit);
   const std::vector<Id>& out_of_reach() const { return out_of_reach_; }
   MonoTime poll(MonoTime now);
 
@@ -45,6 +50,8 @@ class Subscriber {
   std::uint64_t sequence_ = 0;
   MonoTime next_;
   std::vector<Id> out_of_reach_;
+  Places places_;
+  std::optional<Rank> limit_;
   std::map<Id, Asked> asked_;  ///< By gateway, as is the next.
   std::map<Id, Heard> heard_;
   std::map<Id, SourceStatus> statuses_;  ///< By venue.

@@ -16,6 +16,17 @@ namespace framelock {
 /// is still being decided could land on.
 enum class Priority : std::uint8_t { kOnAir, kPreview, kProxy, kCarried, kBacklog };
 
+/// One order of all flows, on which every node agrees. The greatest is shed first.
+struct Rank {
+  Priority priority = Priority::kOnAir;
+  std::uint32_t place = 0;  ///< On air, that of the first output that shows it. Otherwise from its id.
+
+  auto operator<=>(const Rank&) const = default;
+};
+
+/// For the pictures that are wanted on air.
+using Places = std::map<Id, std::uint32_t>;
+
 struct Subscription {
   Id flow{};
   FrameNumber first = 0;
@@ -33,6 +44,8 @@ struct Subscriptions {
   std::uint64_t sequence = 0;  ///< Puts one node's messages in order. It starts again when the node does.
   std::vector<Subscription> subscriptions;
   std::vector<Id> out_of_reach;  ///< Routers of its own hub from which it could not fetch packets.
+  Places places;
+  std::optional<Rank> limit;  ///< It has no room for flows of this rank or a greater one.
 };
 
 inline constexpr Duration kSubscriptionRepeat = 100ms;
@@ -51,11 +64,14 @@ struct SourceStatus {
   std::map<Id, TwinReport> streams;  ///< For the gateway's twin, by flow.
   double loss = 0;                   ///< Of a twin's probes, on their way to the routers.
   FrameNumber last_skipped = 0;      ///< The newest frame that one of its sources left out.
+  /// Those of `shed` that are wanted on air.
+  std::vector<std::pair<Id, Id>> off_air;
 
   /// Whether it must be passed on at once.
   bool is_news_after(const SourceStatus& last) const {
     const auto revision = [](const auto& entry) { return std::pair(entry.first, entry.second.revision); };
-    return no_signal != last.no_signal || shed != last.shed || last_skipped != last.last_skipped ||
+    return no_signal != last.no_signal || shed != last.shed || off_air != last.off_air ||
+           last_skipped != last.last_skipped ||
            !std::ranges::equal(streams, last.streams, {}, revision, revision);
   }
   bool operator==(const SourceStatus&) const = default;

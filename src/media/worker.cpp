@@ -52,6 +52,17 @@ MonoTime MediaWorker::poll(MonoTime now) {
   return wake;
 }
 
+void MediaWorker::note_lag(MonoTime now, Duration lag) {
+  lag_watch_.update(now, lag);
+  if (lag_watch_.is_overloaded(now)) last_overloaded_ = now;
+  last_lag_.store(lag, std::memory_order_relaxed);
+  time_behind_.store(lag_watch_.time_behind(), std::memory_order_relaxed);
+}
+
+WorkerLoad MediaWorker::load(MonoTime now) const {
+  return {is_overloaded(now), last_lag_, time_behind_, kit_.host.cpu_time(kit_.index + 1)};
+}
+
 double pooled_mbps(const Show& show, double mbps) {
   const auto page_bytes = static_cast<double>(SymbolPool::kPageSymbols * symbol_bytes(show));
   const double page_mbps = page_bytes / bytes_in(1, show.rate.period());

@@ -1,6 +1,8 @@
 // What the media threads of every role have in common.
 #pragma once
 
+#include "media/admission.h"
+#include "media/lag_watch.h"
 #include "media/worker_kit.h"
 
 namespace framelock {
@@ -10,6 +12,8 @@ class MediaWorker : public Actor {
   /// Any thread may call these.
   const Counters& counters() const { return kit_.counters; }
   void wake() { kit_.port.wake(); }
+  bool is_overloaded(MonoTime now) const { return now - last_overloaded_.load() < 2 * kBeat; }
+  WorkerLoad load(MonoTime now) const;
 
   /// Does nothing until the clock has locked.
   void receive(MonoTime now, const Batch& batch) final;
@@ -29,6 +33,11 @@ class MediaWorker : public Actor {
   }
   virtual MonoTime on_poll(MonoTime now) = 0;
 
+  /// For each poll of a worker whose node sheds flows: how long the work that it is doing has waited.
+  void note_lag(MonoTime now, Duration lag);
+  /// As LagWatch::expect_catching_up, if this poll ends a standstill.
+  void expect_catching_up(MonoTime now) { lag_watch_.expect_catching_up(now, standstill_watch_.length(now)); }
+
   WorkerKit kit_;
 
  private:
@@ -37,6 +46,11 @@ class MediaWorker : public Actor {
   const Latest<Timebase>& shared_timebase_;
   std::shared_ptr<const Timebase> timebase_;
   StandstillWatch standstill_watch_;
+  LagWatch lag_watch_;
+  // What that has found, for the control thread.
+  std::atomic<MonoTime> last_overloaded_{};
+  std::atomic<Duration> last_lag_{};
+  std::atomic<Duration> time_behind_{};
   MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
 };
 
@@ -67,11 +81,22 @@ struct WorkerPool : WorkerCommons {
     for (const auto& worker : workers) worker->wake();
   }
 
+  std::vector<WorkerLoad> loads(MonoTime now) const {
+    std::vector<WorkerLoad> all;
+    for (const auto& worker : workers) all.push_back(worker->load(now));
+    return all;
+  }
+
+  std::uint64_t sum(Count count) const {
+    std::uint64_t total = 0;
+    for (const auto& worker : workers) total += worker->counters()[count];
+    return total;
+  }
+
   void report(Status& status) const {
     for (std::size_t count = 0; count < kCountNames.size(); ++count) {
-      std::uint64_t sum = 0;
-      for (const auto& worker : workers) sum += worker->counters()[static_cast<Count>(count)];
-      status.add("media_" + std::string(kCountNames[count]) + "_total", {}, static_cast<double>(sum));
+      status.add("media_" + std::string(kCountNames[count]) + "_total", {},
+                 static_cast<double>(sum(static_cast<Count>(count))));
     }
     for (std::size_t index = 0; index < workers.size(); ++index) {
       const Counters& counters = workers[index]->counters();

@@ -137,7 +137,10 @@ void Router::take_reports(MonoTime now) {
   monitor_.collect(now);
   for (const NatBinding& binding : shared_.bindings.take()) bindings_.hear(binding);
   const std::vector<SendOutcome> outcomes = shared_.aired.take();
-  for (const SendOutcome& aired : outcomes) log_.add(now, aired);
+  for (const SendOutcome& aired : outcomes) {
+    log_.add(now, aired);
+    load_.note(aired);
+  }
   productions_.on_outcomes(now, outcomes);
   advise(now, shared_.arrivals.take());
 }
@@ -184,9 +187,10 @@ void Router::watch_lan(MonoTime now) {
   for (const Id router : show().sites.at(self().site).routers) {
     if (router != self().id) neighbours.push_back(link(now, router).paths[kLan]);
   }
-  const bool is_overloaded = now - shared_.last_overloaded.load() < 2 * kBeat;
+  const bool is_overloaded =
+      std::ranges::any_of(workers_.workers, [&](const auto& worker) { return worker->is_overloaded(now); });
   lan_.update(now, neighbours, reporter_.is_port_full() || is_overloaded);
-  reporter_.set_room(is_overloaded ? Room::kOverloaded : lan_.is_crowded() ? Room::kCrowded : Room::kEnough);
+  reporter_.set_crowded(is_overloaded || lan_.is_crowded());
   shared_.is_lan_crowded = lan_.is_crowded();
   shared_.lan_wait = lan_.is_crowded() ? lan_.wait() : 0ns;
 }
@@ -215,6 +219,7 @@ void Router::survey(MonoTime now) {
   timed_needs_.clear();
   routes_.clear();
   if (!timebase().locked) return;
+  load_.update(now, workers_.loads(now), productions_.cut_lists());
   for (const auto& entry : productions_.cut_lists()) {
     for (const Id id : show().productions.at(entry.first).outputs) {
       if (const Output& output = show().outputs.at(id); makes(output, self().id))
@@ -273,6 +278,7 @@ void Router::ask_venues(MonoTime now, const std::vector<Id>& out_of_reach) {
         subscriptions[flow->site].push_back(subscription);
     }
   }
+  load_.rank(now, productions_.cut_lists());
   subscriber_.ask(now, std::move(subscriptions), out_of_reach);
 }
 
@@ -304,6 +310,8 @@ void Router::plan_output(MonoTime now, const Output& output, const CutList& cut_
   for (Subscription subscription :
        frames_on_air(show(), output, *cuts, delay, show().rate.frame_from(time - delay - kLateWatch),
                      show().rate.frame_at(time + kPlanInterval))) {
+    // To look for frames that are shed would only add to the load.
+    if (subscription.last > show().rate.frame_at(time) && load_.is_off_air(subscription.flow)) continue;
     subscription.production = production.id;
     add_need(now, subscription, output.id, plan);
   }
@@ -401,6 +409,7 @@ void Router::on_status(MonoTime now, Status& status) {
   workers_.report(status);
   monitor_.report(status);
   log_.report(now, show(), status);
+  load_.report(status);
   adviser_.report(now, show(), status);
 }
 

@@ -10,6 +10,7 @@
 #include "router/output_workers.h"
 #include "router/productions.h"
 #include "router/replica_counts.h"
+#include "router/router_load.h"
 #include "router/router_worker.h"
 #include "router/sources_on_air.h"
 #include "router/strain.h"
@@ -66,6 +67,7 @@ class Router final : public Node, private CameraOutlook {
   WorkerPool<RouterWorker> workers_;
   OutputWorkers output_workers_;
   Subscriber subscriber_{*this};
+  RouterLoad load_{*this, subscriber_};
   ReceiverReporter reporter_{*this, workers_.arrived};
   PathMonitor monitor_{*this, workers_.sent};
   LanWatch lan_;

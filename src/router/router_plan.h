@@ -104,7 +104,6 @@ struct RouterShared {
   ReceiptBook receipts;
   Latest<Stills> stills;
   std::atomic<FrameCache::Workers> awaited_has_come = 0;
-  std::atomic<MonoTime> last_overloaded{};   ///< When any worker was, as in LagWatch.
   std::atomic<bool> is_lan_crowded = false;  ///< As in LanWatch.
   std::atomic<Duration> lan_wait{};          ///< Zero unless it is crowded.
   Mailbox<Nack> resends;                     ///< For the control thread to send to venues.

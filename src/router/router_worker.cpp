@@ -9,6 +9,8 @@ namespace {
 /// A frame that is past its time is let go once its packets have stopped for this long.
 constexpr Duration kQuiet = 40ms;
 constexpr Duration kLongLag = 5ms;
+/// A holdoff, and the burst of one period.
+constexpr Duration kHarmlessWait = 12ms;
 /// A gateway sends a frame within a period, at the lowest rate.
 constexpr Duration kLongestSending = 45ms;
 constexpr Duration kHurriedHoldoff = 250us;
@@ -83,6 +85,7 @@ void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
 void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
   const PacketHeader& header = packet.header;
   newest_read_ = std::max(newest_read_, now);
+  oldest_read_ = std::min(oldest_read_, now);
   const Flow* flow = lookup(plan_->show->flows, header.flow);
   const NodeConfig* sender = lookup(plan_->show->nodes, header.sender);
   if (flow == nullptr || sender == nullptr) return kit_.counters.add(Count::kForged);
@@ -159,8 +162,9 @@ void RouterWorker::measure_lag(MonoTime now) {
   } else if (now - last_read_ > kLongLag) {
     lag_ = {};
   }
-  lag_watch_.update(now, lag_);
-  if (lag_watch_.is_overloaded(now)) shared_.last_overloaded = now;
+  // One that waits long for a core, or has one full socket among several, still reads some fresh packets.
+  const Duration waited = longest_wait_.after(now, now - std::min(now, std::exchange(oldest_read_, kNever)));
+  note_lag(now, std::max(lag_, waited - kHarmlessWait));
   repair_.set_lag(lag_ + shared_.lan_wait.load());
 }
 

@@ -3,7 +3,6 @@
 #include "media/worker.h"
 #include "router/backlog_gatherer.h"
 #include "router/frame_repair.h"
-#include "router/lag_watch.h"
 #include "router/output_sender.h"
 #include "router/relay.h"
 
@@ -43,9 +42,10 @@ class RouterWorker final : public MediaWorker {
   FrameWindow window_;
   FrameNumber oldest_due_ = 0;
   MonoTime newest_read_;  ///< The latest arrival among the packets of this turn.
+  MonoTime oldest_read_ = kNever;
+  LongestWait longest_wait_;
   MonoTime last_read_;
   Duration lag_{};
-  LagWatch lag_watch_;
   Merger shares_{kit_.pool, kit_.decryptor, kit_.counters};
   Relay relay_{kit_, shares_};
   FrameRepair repair_{shares_, shared_.frames, kit_.rate, kit_.index, kit_.workers};

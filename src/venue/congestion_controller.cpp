@@ -59,8 +59,7 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
   answered_queue_ = std::min(answered_queue_, queue);
 
   const bool is_a_path_clear = congestion.clear_paths > 0;
-  if ((congestion.is_losing && !is_covered) || congestion.room == Room::kOverloaded ||
-      (is_queueing_ && has_outgrown_cut(demand)) ||
+  if ((congestion.is_losing && !is_covered) || (is_queueing_ && has_outgrown_cut(demand)) ||
       queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
     on_overload(now, queue, demand, round_trip);
   } else if (now >= next_step_ && !is_queueing_ && (!is_covered || is_a_path_clear)) {
@@ -97,8 +96,7 @@ void CongestionController::on_overload(MonoTime now, Duration queue, Demand dema
 }
 
 /// Loss without a queue is more likely a bad link than a full one, and then parity is what saves the picture.
-/// So it never costs protection, and when it returns it only halves the idle cameras. The same goes for
-/// overloaded routers: with less parity they would fetch more from each other, which is dearer.
+/// So it never costs protection, and when it returns it only halves the idle cameras.
 void CongestionController::cut(MonoTime now, Demand demand) {
   if (state_ == State::kLean) return;
   last_cut_ = now;

@@ -12,8 +12,8 @@
 //   Recovering            the allowance is well above demand  Open
 //
 // An overload is heavy loss, or a queue that is deep or still growing, on more paths than spare protection
-// covers. So are routers whose workers cannot keep up. After each cut the controller holds still until the
-// cut can have shown. Calm is a time with neither an overload nor a queue.
+// covers. After each cut the controller holds still until the cut can have shown. Calm is a time with
+// neither an overload nor a queue.
 #pragma once
 
 #include <limits>

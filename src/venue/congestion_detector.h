@@ -13,7 +13,6 @@ struct Congestion {
   Duration queue{};               ///< The longest of those queues.
   bool is_losing = false;         ///< One of them has heavy loss.
   bool were_full_lately = false;  ///< An earlier queue, on all of them, has not long been gone.
-  Room room = Room::kEnough;      ///< Of the hub's own routers.
 };
 
 class CongestionDetector {

@@ -132,6 +132,7 @@ MonoTime Publisher::follow_plan(MonoTime now) {
   if (now < next_plan_) return next_plan_;
   subscriptions_.wake_late(now, now - next_plan_);
   monitor_.collect(now);
+  subscriptions_.note_load(now, workers_.loads(now), workers_.sum(Count::kFramesTooLate));
   publish_plan(subscriptions_.orders(now));
   if (is_new_by(now)) workers_.wake();  // Otherwise they take up the plan at the next capture.
   first_new_ = kForever;
@@ -180,6 +181,7 @@ void Publisher::announce_sources(MonoTime now) {
   const ShowTime time = node_.timebase().locked ? node_.timebase().show(now) : ShowTime{};
   SourceStatus status{no_signal_, subscriptions_.shed(), latencies_, time};
   status.last_skipped = last_skipped;
+  status.off_air = subscriptions_.off_air();
   if (has_twin) status.streams = streams_.reports(time);
   const bool is_news = status.is_news_after(announced_);
   if (!is_news && !is_due) return;

@@ -1,5 +1,6 @@
 #include "venue/subscription_table.h"
 
+#include "media/ranking.h"
 #include "media/subscriber.h"
 
 namespace framelock {
@@ -49,7 +50,9 @@ std::optional<FrameNumber> SubscriptionTable::take(MonoTime now, Id subscriber, 
   std::optional<FrameNumber> changed;
   if (subscriptions.subscriptions != subscribed.subscriptions.subscriptions)
     changed = first_changed_frame(subscribed.subscriptions.subscriptions, subscriptions.subscriptions);
-  if (subscriptions.out_of_reach != subscribed.subscriptions.out_of_reach) changed = 0;
+  if (subscriptions.out_of_reach != subscribed.subscriptions.out_of_reach ||
+      subscriptions.limit != subscribed.subscriptions.limit)
+    changed = 0;
   subscribed = {std::move(subscriptions), now};
   node_.keep(now, subscriber, Attention::kSteady);
   return changed;
@@ -60,12 +63,27 @@ void SubscriptionTable::wake_late(MonoTime now, Duration late) {
   for (auto& [site, hub] : hubs_) hub.detector.expect_burst(now, std::min(late, kLongestBacklog));
 }
 
+void SubscriptionTable::note_load(MonoTime now, std::vector<WorkerLoad> workers,
+                                  std::uint64_t frames_too_late) {
+  const Duration period = node_.show().rate.period();
+  const auto lost =
+      static_cast<Duration::rep>(frames_too_late - std::exchange(frames_too_late_, frames_too_late));
+  // Workers send what is on air first, so the frames that they miss are idle ones while there are any.
+  const auto is_idle_and_sent = [](const FlowClaim& claim) {
+    return claim.is_sent && claim.rank.priority != Priority::kOnAir;
+  };
+  if (std::ranges::none_of(claims_, is_idle_and_sent)) air_lost_ += lost * period;
+  // Frames that a worker has been given stay with it until they are too late.
+  admission_.update(now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims_; }});
+}
+
 std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
   const Show& show = node_.show();
   std::erase_if(subscribers_, [&](const auto& entry) {
     return now - entry.second.heard > kSubscriptionLapse || !show.nodes.contains(entry.first);
   });
   watches_closely_ = false;
+  claims_.clear();
   std::map<Id, std::vector<Request>> by_hub;
   for (const auto& entry : hubs_) by_hub.try_emplace(entry.first);
   for (const auto& [id, subscribed] : subscribers_) {
@@ -132,7 +150,79 @@ bool SubscriptionTable::is_stood_in_for(MonoTime now, Id router, Id production) 
          });
 }
 
-/// Leaves in `requests` all that is on air, and as much of the rest as the hub's controller allows.
+Rank SubscriptionTable::rank_of(const Request& request) const {
+  return framelock::rank_of(request.subscription,
+                            subscribers_.at(request.subscriber->id).subscriptions.places);
+}
+
+/// Whether this node has no room for a flow of that rank, or the routers that it would go to have none.
+bool SubscriptionTable::is_beyond_limits(MonoTime now, const Request& request, Rank rank) const {
+  if (admission_.limit() && rank >= admission_.limit()) return true;
+  const auto limit_of = [&](Id router) {
+    const Subscribed* subscribed = lookup(subscribers_, router);
+    return subscribed != nullptr ? subscribed->subscriptions.limit : std::nullopt;
+  };
+  const auto is_against = [&](Id router) { return limit_of(router) && rank >= limit_of(router); };
+  const auto against =
+      std::ranges::count_if(node_.show().sites.at(request.subscriber->site).routers, is_against);
+  if (against == 0 || request.subscriber->role != Role::kRouter) return false;
+  const std::vector<Id> routers = subscribers_of(*request.subscriber, request.subscription);
+  // A carried camera is then spread over routers of other productions too.
+  if (against > 1 && rank.priority == Priority::kCarried && routers.size() < kLeastHolders) return true;
+  std::vector<std::optional<Rank>> limits;
+  for (const Id router : routers) {
+    if (node_.link(now, router).up) limits.push_back(limit_of(router));
+  }
+  return is_outvoted(rank, limits, routers.size() - limits.size());
+}
+
+/// Returns those of one hub's `requests` that the machines have no room for, and notes the claims of all.
+std::vector<SubscriptionTable::Request> SubscriptionTable::take_out_excess(MonoTime now, FrameNumber present,
+                                                                           std::vector<Request>& requests) {
+  const Show& show = node_.show();
+  std::map<Id, FlowClaim> claims;
+  for (const Request& request : requests) {
+    const Subscription& subscription = request.subscription;
+    const Flow& flow = show.flows.at(subscription.flow);
+    const bool is_on_air = subscription.priority == Priority::kOnAir && subscription.covers(present + 1);
+    if (!is_worth_shedding(flow) || !(is_on_air || is_idle(subscription))) continue;
+    const Rank rank = rank_of(request);
+    FlowClaim& claim = claims.try_emplace(flow.id, FlowClaim{flow.id, rank, flow.mbps, false}).first->second;
+    claim.rank = std::min(claim.rank, rank);
+    claim.is_sent = claim.is_sent || !is_beyond_limits(now, request, rank);
+  }
+  for (const auto& [flow, claim] : claims) claims_.push_back(claim);
+
+  std::vector<Request> excess;
+  std::erase_if(requests, [&](const Request& request) {
+    const Flow& flow = show.flows.at(request.subscription.flow);
+    // The sound of an output that is shed stays on air.
+    const FlowClaim* claim = lookup(claims, is_idle(request.subscription) ? shed_with(flow) : flow.id);
+    const bool stays = claim == nullptr || claim->is_sent ||
+                       request.subscription.priority == Priority::kBacklog ||
+                       (!is_idle(request.subscription) && !is_beyond_limits(now, request, rank_of(request)));
+    if (!stays) excess.push_back(request);
+    return !stays;
+  });
+  return excess;
+}
+
+/// Notes that the `excess` is shed, and lets all else that was shed resume with its next frame.
+void SubscriptionTable::hold_back(Hub& hub, const std::vector<Request>& excess, FrameNumber present,
+                                  FrameNumber oldest_due) {
+  hub.off_air.clear();
+  for (auto& [flow, until] : hub.shed_until) until = std::min(until, present + 1);
+  std::erase_if(hub.shed_until, [&](const auto& entry) { return entry.second < oldest_due; });
+  for (auto& [flow, first] : hub.resumes_at) first = std::min(first, present + 1);
+  std::erase_if(hub.resumes_at, [&](const auto& entry) { return !hub.shed_until.contains(entry.first); });
+  for (const auto& [subscriber, subscription] : excess) {
+    hub.shed_until[subscription.flow] = hub.resumes_at[subscription.flow] = kForever;
+    if (!is_idle(subscription) && subscription.covers(present + 1)) hub.off_air.insert(subscription.flow);
+  }
+}
+
+/// Leaves in `requests` what the machines have room for, and of its idle flows as many as the hub's
+/// controller allows.
 void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& requests) {
   const Rate rate = node_.show().rate;
   const FrameNumber present = rate.frame_at(node_.timebase().show(now));
@@ -141,6 +231,10 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
     return std::tuple(subscription.priority, subscription.flow, subscription.production, subscription.first,
                       subscription.last);
   });
+  Hub& hub = hubs_[site];
+  hub.has_limits = std::ranges::any_of(
+      requests, [&](const Request& request) { return is_beyond_limits(now, request, {Priority::kBacklog}); });
+  const std::vector<Request> excess = take_out_excess(now, present, requests);
   std::map<Id, double> load_with;  // For each flow, the idle load once it and those before it are sent.
   CongestionController::Demand demand;
   Duration round_trip{};
@@ -162,7 +256,6 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   const std::set<Id> backlogs = backlogs_in(requests);
   demand.cold_takes = backlogs.size();
 
-  Hub& hub = hubs_[site];
   // When a hub stands still, its lanes lapse. The rest carry more, and as they return, the frames that went
   // to too few are sent again. One lane alone also lapses by chance, which must not excuse a real queue.
   const auto lanes = requests.empty() ? std::nullopt : std::optional(lanes_up(now, site));
@@ -172,19 +265,14 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   round_trip = std::clamp<Duration>(round_trip, 40ms, 200ms);
   auto loads = monitor_.loads(now, site);
   if (const auto rested = hub.controller.rested_path()) loads.at(*rested) = {};
-  Congestion congestion = hub.detector.detect(now, loads, round_trip);
-  congestion.room = monitor_.room(now, site);
+  const Congestion congestion = hub.detector.detect(now, loads, round_trip);
   hub.controller.update(now, congestion, demand, round_trip);
-  if (!hub.controller.may_resend(true) || congestion.room != Room::kEnough ||
+  if (!hub.controller.may_resend(true) || monitor_.is_crowded(now, site) || hub.has_limits ||
       hub.controller.state() == State::kLean)
     hub.last_full = now;
   admit_backlogs(hub, backlogs, requests);
 
-  for (auto& [flow, until] : hub.shed_until) until = std::min(until, present + 1);
-  std::erase_if(hub.shed_until,
-                [&](const auto& entry) { return entry.second + rate.frames_in(longest_delay) < present; });
-  for (auto& [flow, first] : hub.resumes_at) first = std::min(first, present + 1);
-  std::erase_if(hub.resumes_at, [&](const auto& entry) { return !hub.shed_until.contains(entry.first); });
+  hold_back(hub, excess, present, present - rate.frames_in(longest_delay));
   std::erase_if(requests, [&](const Request& request) {
     const Subscription& subscription = request.subscription;
     const double* load = lookup(load_with, shed_with(node_.show().flows.at(subscription.flow)));
@@ -196,6 +284,8 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   for (auto& [subscriber, subscription] : requests) {
     const FrameNumber* first = lookup(hub.resumes_at, subscription.flow);
     if (first != nullptr && is_idle(subscription)) subscription.first = std::max(subscription.first, *first);
+    if (subscription.priority == Priority::kOnAir && subscription.last > present)
+      hub.off_air.erase(subscription.flow);
   }
 }
 
@@ -210,11 +300,11 @@ std::set<Id> SubscriptionTable::backlogs_in(const std::vector<Request>& requests
 }
 
 void SubscriptionTable::admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests) {
-  hub.backlogs.update(wanted, hub.controller.has_room_to_spare());
+  const bool has_room = hub.controller.has_room_to_spare() && !hub.has_limits;
+  hub.backlogs.update(wanted, has_room);
   // Routers that hear of it stop waiting for the backlog.
   for (const Id camera : wanted) {
-    if (!hub.backlogs.admits(camera) && !hub.controller.has_room_to_spare())
-      hub.shed_until[camera] = kForever;
+    if (!hub.backlogs.admits(camera) && !has_room) hub.shed_until[camera] = kForever;
   }
   std::erase_if(requests, [&](const Request& request) {
     const Subscription& subscription = request.subscription;
@@ -336,7 +426,11 @@ std::optional<SendOrder> SubscriptionTable::resend_order(MonoTime now, Id subscr
     if (subscription.flow != nack.flow || !subscription.covers(nack.frame) ||
         !node_.show().flows.contains(nack.flow))
       continue;
-    if (!hubs_[config.site].controller.may_resend(subscription.priority == Priority::kOnAir)) continue;
+    const Hub& hub = hubs_[config.site];
+    const bool is_on_air = subscription.priority == Priority::kOnAir;
+    if (!hub.controller.may_resend(is_on_air) ||
+        (is_on_air ? hub.off_air.contains(nack.flow) : hub.has_limits))
+      continue;
     return SendOrder{subscription, route_for(now, config, subscription, {subscriber}), {}, {}, config.site};
   }
   return std::nullopt;
@@ -350,7 +444,16 @@ std::vector<std::pair<Id, Id>> SubscriptionTable::shed() const {
   return flows;
 }
 
+std::vector<std::pair<Id, Id>> SubscriptionTable::off_air() const {
+  std::vector<std::pair<Id, Id>> flows;
+  for (const auto& [site, hub] : hubs_) {
+    for (const Id flow : hub.off_air) flows.emplace_back(site, flow);
+  }
+  return flows;
+}
+
 void SubscriptionTable::report(Status& status) const {
+  report_overload(node_.show(), node_.self(), admission_, status);
   for (const auto& [site, hub] : hubs_) {
     const std::string name = node_.show().name_of(site);
     status.add("streams_shed", {{"hub", name}}, static_cast<double>(hub.shed_until.size()));

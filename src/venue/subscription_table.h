@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "media/admission.h"
 #include "venue/backlog_gate.h"
 #include "venue/congestion_controller.h"
 #include "venue/risk_cache.h"
@@ -10,7 +11,8 @@
 
 namespace framelock {
 
-/// Keeps what each router and desk wants of a venue, and turns as much as the paths can carry into orders.
+/// Keeps what each router and desk wants of a venue, and turns as much as the paths and the machines
+/// can carry into orders.
 class SubscriptionTable {
  public:
   SubscriptionTable(Node& node, const PathMonitor& monitor, const TwinWatch& twin)
@@ -20,6 +22,8 @@ class SubscriptionTable {
   std::optional<FrameNumber> take(MonoTime now, Id subscriber, Subscriptions subscriptions);
   /// The thread has woken this much after its time.
   void wake_late(MonoTime now, Duration late);
+  /// How this node's own workers are coping, and how many frames they have been too late for.
+  void note_load(MonoTime now, std::vector<WorkerLoad> workers, std::uint64_t frames_too_late);
 
   /// Forgets askers that have fallen silent. A router that has stopped is passed over sooner, since its
   /// frames would load its neighbours just when they have its work to do.
@@ -31,6 +35,8 @@ class SubscriptionTable {
   bool watches_closely() const { return watches_closely_; }
   /// As (hub, flow): those that a hub wants, and of which recent frames have not been sent to it.
   std::vector<std::pair<Id, Id>> shed() const;
+  /// Those of them that are wanted on air.
+  std::vector<std::pair<Id, Id>> off_air() const;
   void report(Status& status) const;
 
  private:
@@ -57,11 +63,18 @@ class SubscriptionTable {
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
     /// The same for idle flows alone. A camera whose backlog is refused may well have room on preview.
     std::map<Id, FrameNumber> resumes_at;
+    std::set<Id> off_air;     ///< Flows that are shed, though it wants them on air.
+    bool has_limits = false;  ///< Some of its requests meet a machine's limit.
   };
 
   bool has_stopped(MonoTime now, const NodeConfig& subscriber, const Subscribed& subscribed);
   bool is_stood_in_for(MonoTime now, Id router, Id production) const;
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
+  Rank rank_of(const Request& request) const;
+  bool is_beyond_limits(MonoTime now, const Request& request, Rank rank) const;
+  std::vector<Request> take_out_excess(MonoTime now, FrameNumber present, std::vector<Request>& requests);
+  static void hold_back(Hub& hub, const std::vector<Request>& excess, FrameNumber present,
+                        FrameNumber oldest_due);
   std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
   static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests);
   int lanes_up(MonoTime now, Id site) const;
@@ -78,6 +91,10 @@ class SubscriptionTable {
   std::map<Id, Subscribed> subscribers_;
   std::map<Id, Hub> hubs_;
   RiskCache risks_;
+  Admission admission_;
+  std::vector<FlowClaim> claims_;  ///< Of the last orders: one for each flow and hub.
+  std::uint64_t frames_too_late_ = 0;
+  Duration air_lost_{};
   bool watches_closely_ = false;
 };
 

@@ -141,6 +141,8 @@ void VenueWorker::on_packet(MonoTime /*now*/, const Packet& /*packet*/) {
 }
 
 MonoTime VenueWorker::on_poll(MonoTime now) {
+  expect_catching_up(now);
+  note_lag(now, sender_.lag(now));
   const Rate rate = plan_->show->rate;
   if (kit_.timebase.show(now) >= rate.capture(next_capture_)) {
     // The old frames go first, so that catching up after a stall takes no more memory than usual.

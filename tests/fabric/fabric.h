@@ -29,6 +29,7 @@ struct Scene {
   int gateways = 1;   ///< Of v1.
   std::string video;  ///< More of that table, after a comma.
   int seed = std::max(1, GTEST_FLAG_GET(random_seed));
+  std::string hosts;
 
   std::string text() const {
     return fmt::format(R"(
@@ -36,6 +37,7 @@ struct Scene {
       video = {{ fps = "{12}", mbps = {1} {13} }}
       venue = [{{ name = "v1", cameras = {2}, gateways = {11} }}, {{ name = "v2", cameras = 2 }}]
       hub = [{4}]
+      host = [{14}]
       production = [{{ name = "one", venues = ["v1"], outputs = 2, delay_ms = {3}, {5} }},
                     {{ name = "two", venues = ["v2"], outputs = 1, delay_ms = {3}, {5} }}, {10}]
       network = {{ {6} }}
@@ -44,7 +46,7 @@ struct Scene {
       event = [{9}]
       expect = {{ max_cut_ms = 1000 }})",
                        seconds, mbps, cameras, delay_ms, hubs, production, network, links, operators, events,
-                       more_productions, gateways, fps, video);
+                       more_productions, gateways, fps, video, hosts);
   }
 };
 

@@ -112,14 +112,6 @@ TEST_F(Controlling, ALeanGatewayResendsWhatIsOnAirOnceTheQueueHasGone) {
   EXPECT_TRUE(controller.may_resend(true));
 }
 
-TEST_F(Controlling, OverloadedRoutersCostIdleCamerasButNoProtectionAndCrowdedOnesNothing) {
-  run_for(1s, {.paths = 4, .clear_paths = 4, .room = Room::kCrowded});
-  EXPECT_EQ(controller.state(), kOpen);
-  run_for(3s, {.paths = 4, .clear_paths = 4, .room = Room::kOverloaded});
-  EXPECT_EQ(controller.state(), kShedding);
-  EXPECT_EQ(controller.idle_allowance(), 0);
-}
-
 TEST_F(Controlling, AQueueThatHasStoppedGrowingIsLeftToDrainUnlessItIsDeep) {
   run_for(2s, queue_of(50ms));
   EXPECT_EQ(controller.state(), kShedding);

@@ -1,4 +1,4 @@
-#include "router/lag_watch.h"
+#include "media/lag_watch.h"
 
 #include <gtest/gtest.h>
 
@@ -35,6 +35,13 @@ TEST_F(WatchingLag, CatchingUpAfterAStopIsNotHoweverLongItTakes) {
 TEST_F(WatchingLag, AWorkerThatGainsNothingAfterAStopIsOverloaded) {
   run_for(20ms, 0ms);
   EXPECT_TRUE(run_for(200ms, 100ms));
+}
+
+TEST_F(WatchingLag, AWorkerThatKeepsWaitingLongForACoreIsOverloaded) {
+  run_for(20ms, 0ms);
+  bool was_overloaded = false;
+  for (int turn = 1; turn <= 8; ++turn, now += 27ms) was_overloaded |= run_for(3ms, turn * 25ms, -1ms);
+  EXPECT_TRUE(was_overloaded);
 }
 
 }  // namespace

@@ -1,0 +1,68 @@
+// Tells a worker that has too much to do from one that is only catching up after a stop.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "time/time.h"
+
+namespace framelock {
+
+/// The longest wait of about the last period, or the last two turns if those are further apart.
+class LongestWait {
+ public:
+  Duration after(MonoTime now, Duration wait) {
+    if (now >= turns_over_) {
+      turns_over_ = now + kSpan;
+      before_ = std::exchange(current_, {});
+    }
+    current_ = std::max(current_, wait);
+    return std::max(current_, before_);
+  }
+
+ private:
+  static constexpr Duration kSpan = 20ms;
+
+  Duration current_{};
+  Duration before_{};
+  MonoTime turns_over_;
+};
+
+class LagWatch {
+ public:
+  /// `lag` is how long the work that it is doing has waited.
+  void update(MonoTime now, Duration lag) {
+    const Duration last = std::exchange(last_, lag);
+    const Duration since_last = now - std::exchange(updated_, now);
+    if (std::min(last, lag) > kShortLag) time_behind_ += since_last;
+    // Stops that follow each other closely are waits for a core.
+    const bool has_stopped = lag > last + kStop && now - std::exchange(last_stop_, now) > kLasting;
+    if (lag > kShortLag && lag >= least_ && !has_stopped) return;
+    least_ = lag;
+    last_gain_ = std::max(last_gain_, now);
+    if (lag <= kShortLag) last_stop_ = {};
+  }
+  /// For a worker that is given the work that it missed only after a stop, so that its lag grows at first.
+  void expect_catching_up(MonoTime now, Duration stop) {
+    if (last_ <= kShortLag) last_gain_ = std::max(last_gain_, now + std::min<Duration>(3 * stop, 1s));
+  }
+  /// Work keeps waiting, and it gains nothing on it.
+  bool is_overloaded(MonoTime now) const { return now - last_gain_ > kLasting; }
+  Duration time_behind() const { return time_behind_; }
+
+ private:
+  /// A worker with time to spare gets under this in every period.
+  static constexpr Duration kShortLag = 3ms;
+  static constexpr Duration kLasting = 120ms;
+  /// Too much work adds far less than this in one turn.
+  static constexpr Duration kStop = 20ms;
+
+  Duration last_{};
+  Duration least_{};  ///< Since it last stopped or had caught up.
+  Duration time_behind_{};
+  MonoTime updated_;
+  MonoTime last_stop_;
+  MonoTime last_gain_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,127 @@
+#include "router/router_load.h"
+
+#include "media/ranking.h"
+#include "router/needs.h"
+
+namespace framelock {
+namespace {
+
+/// To fetch a camera and send it on costs a hub's routers this much more than to hold it.
+constexpr double kOutputLoad = 1.5;
+
+/// Calls `visit` with each output of the productions that the router makes outputs of, and its cuts.
+void for_each_output(const Node& router, const RouterLoad::CutLists& cut_lists,
+                     const std::function<void(const Output&, const OutputCuts&)>& visit) {
+  const Show& show = router.show();
+  for (const auto& [production, cut_list] : cut_lists) {
+    if (!cut_list.outputs || !is_replica(show, show.productions.at(production), router.self().id)) continue;
+    for (const auto& [id, cuts] : *cut_list.outputs) {
+      if (const Output* output = lookup(show.outputs, id)) visit(*output, cuts);
+    }
+  }
+}
+
+std::span<const Id> sources_at(const OutputCuts& cuts, FrameNumber frame) {
+  const Cut* cut = cut_at(cuts, frame);
+  return cut != nullptr ? std::span(cut->cameras) : std::span<const Id>();
+}
+
+}  // namespace
+
+void RouterLoad::rank(MonoTime now, const CutLists& cut_lists) {
+  const Show& show = node_.show();
+  const FrameNumber present = frame_at(now);
+  Places places;
+  round_trip_ = {};
+  shed_outputs_.clear();
+  for_each_output(node_, cut_lists, [&](const Output& output, const OutputCuts& cuts) {
+    const auto add = [&, place = place_in_rank(show, output)](Id source) {
+      const Camera* camera = lookup(show.cameras, source);
+      if (camera == nullptr) return;
+      std::uint32_t& first = places.try_emplace(source, place).first->second;
+      first = std::min(first, place);
+      round_trip_ = std::max(round_trip_, 2 * show.usual_delay(camera->venue, node_.self().site));
+    };
+    for (const Id source : sources_at(cuts, present)) {
+      add(source);
+      if (is_off_air(source) && makes(output, node_.self().id)) shed_outputs_[output.id] = source;
+    }
+    for (const Cut& cut : cuts.cuts) {
+      if (cut.frame > present) std::ranges::for_each(cut.cameras, add);
+    }
+    for (const Standby& standby : cuts.standby) {
+      if (standby.imminent) add(standby.camera);
+    }
+  });
+  subscriber_.set_places(std::move(places));
+}
+
+void RouterLoad::note(const SendOutcome& outcome) {
+  const bool is_lost = (outcome.how == SendResult::kLate && !shed_outputs_.contains(outcome.output)) ||
+                       (outcome.how == SendResult::kRepeat && has_signal(outcome.missing_camera) &&
+                        !is_off_air(outcome.missing_camera));
+  // After a stop, one outcome tells of all the frames that were missed. Those were not lost to load.
+  if (is_lost && node_.show().outputs.contains(outcome.output)) air_lost_ += node_.show().rate.period();
+}
+
+void RouterLoad::update(MonoTime now, std::vector<WorkerLoad> workers, const CutLists& cut_lists) {
+  admission_.update(now, {std::move(workers), air_lost_, round_trip_ + node_.show().rate.period(),
+                          [&] { return claims(frame_at(now), cut_lists); }});
+  subscriber_.set_limit(now, admission_.limit());
+}
+
+/// Every router of a production counts all its outputs, so that equal machines come to equal limits.
+std::vector<FlowClaim> RouterLoad::claims(FrameNumber present, const CutLists& cut_lists) const {
+  const Show& show = node_.show();
+  std::map<Id, FlowClaim> by_camera;
+  const auto add = [&](Id source, Priority priority, double more_load) {
+    const Camera* camera = lookup(show.cameras, source);
+    if (camera == nullptr || !has_signal(source)) return;
+    const Rank rank = rank_of({.flow = source, .priority = priority}, subscriber_.places());
+    FlowClaim& claim = by_camera.try_emplace(source, FlowClaim{source, rank, camera->mbps}).first->second;
+    claim.rank = std::min(claim.rank, rank);
+    claim.load += more_load * camera->mbps;
+  };
+  std::set<Id> productions;
+  for_each_output(node_, cut_lists, [&](const Output& output, const OutputCuts& cuts) {
+    productions.insert(output.production);
+    for (const Id source : sources_at(cuts, present)) add(source, Priority::kOnAir, kOutputLoad);
+    for (const Standby& standby : cuts.standby)
+      add(standby.camera, standby.imminent ? Priority::kOnAir : Priority::kPreview, 0);
+  });
+  for (const Id production : productions) {
+    for (const Id camera : show.productions.at(production).carried) add(camera, Priority::kCarried, 0);
+  }
+  std::vector<FlowClaim> all;
+  for (auto& [camera, claim] : by_camera) {
+    claim.is_sent = !is_listed(
+        claim.rank.priority == Priority::kOnAir ? &SourceStatus::off_air : &SourceStatus::shed, camera);
+    all.push_back(claim);
+  }
+  return all;
+}
+
+bool RouterLoad::is_listed(std::vector<std::pair<Id, Id>> SourceStatus::*list, Id flow) const {
+  const Flow* config = lookup(node_.show().flows, flow);
+  return config != nullptr && std::ranges::count(subscriber_.source_status(config->site).*list,
+                                                 std::pair(node_.self().site, flow)) > 0;
+}
+
+bool RouterLoad::has_signal(Id flow) const {
+  const Flow* config = lookup(node_.show().flows, flow);
+  return config != nullptr &&
+         std::ranges::count(subscriber_.source_status(config->site).no_signal, flow) == 0;
+}
+
+void RouterLoad::report(Status& status) const {
+  const Show& show = node_.show();
+  report_overload(show, node_.self(), admission_, status);
+  for (const auto& [output, camera] : shed_outputs_) {
+    status.alarm(
+        "output_shed", show.name_of(output),
+        "There is no room for " + show.name_of(camera) + ", so " + show.name_of(output) + " repeats.",
+        show.name_of(camera));
+  }
+}
+
+}  // namespace framelock

@@ -1,0 +1,41 @@
+// Tells venues how much a router has room for. They do the shedding, since a flow costs all its holders.
+#pragma once
+
+#include <set>
+
+#include "media/admission.h"
+#include "media/subscriber.h"
+#include "router/router_plan.h"
+
+namespace framelock {
+
+class RouterLoad {
+ public:
+  using CutLists = std::map<Id, CutList>;
+
+  RouterLoad(Node& node, Subscriber& subscriber) : node_(node), subscriber_(subscriber) {}
+
+  /// Ranks the cameras that are wanted on air. Call it before venues are asked for them.
+  void rank(MonoTime now, const CutLists& cut_lists);
+  void note(const SendOutcome& outcome);
+  void update(MonoTime now, std::vector<WorkerLoad> workers, const CutLists& cut_lists);
+
+  /// Whether its venue has said that it sheds this flow, though this hub wants it on air.
+  bool is_off_air(Id flow) const { return is_listed(&SourceStatus::off_air, flow); }
+  void report(Status& status) const;
+
+ private:
+  std::vector<FlowClaim> claims(FrameNumber present, const CutLists& cut_lists) const;
+  bool is_listed(std::vector<std::pair<Id, Id>> SourceStatus::*list, Id flow) const;
+  bool has_signal(Id flow) const;
+  FrameNumber frame_at(MonoTime now) const { return node_.show().rate.frame_at(node_.timebase().show(now)); }
+
+  Node& node_;
+  Subscriber& subscriber_;
+  Admission admission_;
+  std::map<Id, Id> shed_outputs_;  ///< Of those that it makes, each with the camera that it lacks.
+  Duration air_lost_{};
+  Duration round_trip_{};  ///< To the farthest venue that it has on air.
+};
+
+}  // namespace framelock

@@ -1,0 +1,112 @@
+// Machines that have more work than cores. Production "one" has two outputs, and "many" six more.
+#include "fabric/fabric.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+Scene slowed(std::string_view nodes, int extra_us, int cameras = 8) {
+  return {
+      .seconds = 8,
+      .mbps = 20,
+      .cameras = cameras,
+      .production = R"(survive = "router", carry = "all")",
+      .events = fmt::format(R"({{ at_s = 0.5, for_s = 6, do = "slow_threads", node = "{}", extra_us = {} }})",
+                            nodes, extra_us),
+      .more_productions = R"({ name = "many", venues = ["v1"], outputs = 6 })"};
+}
+
+/// For each output that had any, its repeats in the next `span`.
+std::map<std::string, int> repeats_in(Fabric& fabric, Duration span) {
+  const ShowTime from = fabric.world.now();
+  fabric.world.run_for(span);
+  std::map<std::string, int> repeats;
+  for (const auto& [key, stream] : fabric.record().streams) {
+    for (const drill::Row& row : stream.rows) {
+      if (key.handed_on() && !row.picture && row.at > from) ++repeats[fabric.show->name_of(key.output)];
+    }
+  }
+  return repeats;
+}
+
+void expect_all_to_come_back(Fabric& fabric) {
+  fabric.run_to(8s);
+  EXPECT_THAT(repeats_in(fabric, 500ms), testing::IsEmpty());
+  EXPECT_EQ(fabric.sum("v", "streams_shed"), 0);
+  EXPECT_EQ(fabric.alarms("", "overloaded") + fabric.alarms("", "output_shed"), "");
+}
+
+struct Slowness {
+  std::string nodes;
+  int too_slow_for_carried_us = 0;
+  int too_slow_for_the_air_us = 0;
+};
+void PrintTo(const Slowness& slowness, std::ostream* out) { *out << slowness.nodes; }
+
+class Shedding : public testing::TestWithParam<Slowness> {};
+
+TEST_P(Shedding, CarriedCamerasGoAndTheAirKeepsItsProtection) {
+  Fabric fabric(slowed(GetParam().nodes, GetParam().too_slow_for_carried_us, 20));
+  fabric.run_to(0s);
+  EXPECT_THAT(repeats_in(fabric, 6s), testing::IsEmpty());
+  EXPECT_THAT(fabric.alarms(GetParam().nodes, "overloaded"),
+              testing::AllOf(HasSubstr("carried: v1/cam"), Not(HasSubstr("on air"))));
+  EXPECT_EQ(fabric.alarms("v", "congested"), "");
+  EXPECT_LT(fabric.sum("v1", "streams_shed"), 12);
+  expect_all_to_come_back(fabric);
+}
+
+TEST_P(Shedding, TheLastOutputsGoWholeAndTheRestAreCleanWithLessRepair) {
+  Fabric fabric(slowed(GetParam().nodes, GetParam().too_slow_for_the_air_us));
+  std::size_t between_routers = 0;
+  const Address receiver = fabric.show->nodes.at(id_of("a/receiver")).paths[kLan].address;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    between_routers += sender.role == Role::kRouter && batch.peer.ip != receiver.ip ? packets_in(batch) : 0;
+    return true;
+  });
+  fabric.run_to(-500ms);
+  between_routers = 0;
+  fabric.run_to(500ms);
+  const std::size_t in_a_calm_second = between_routers;
+
+  fabric.run_to(3500ms);
+  between_routers = 0;
+  const auto repeats = repeats_in(fabric, 3s);
+  EXPECT_LT(between_routers, 3 * in_a_calm_second);
+  ASSERT_THAT(repeats.size(), testing::AllOf(testing::Ge(1), testing::Le(4)));
+  int number = 7 - static_cast<int>(repeats.size());
+  for (const auto& [output, count] : repeats) {
+    EXPECT_EQ(output, fmt::format("many/out{}", number++));
+    EXPECT_EQ(count, 150) << output;
+    EXPECT_THAT(fabric.alarms("a", "output_shed"), HasSubstr(output));
+  }
+  expect_all_to_come_back(fabric);
+}
+
+TEST_P(Shedding, ABriefStallOfABusyMachineShedsNothing) {
+  Scene scene = slowed(GetParam().nodes, GetParam().too_slow_for_carried_us * 2 / 5, 20);
+  for (const auto& [at_s, for_s] : {std::pair(1, 0.06), {2, 0.12}})
+    scene.events += fmt::format(R"(, {{ at_s = {}, for_s = {}, do = "pause", node = "{}" }})", at_s, for_s,
+                                GetParam().nodes);
+  Fabric fabric(scene);
+  fabric.run_to(900ms);
+  EXPECT_EQ(fabric.first_alarm("", "overloaded", 3s), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Machines, Shedding, testing::Values(Slowness{"v1", 12, 35}, Slowness{"a", 28, 60}));
+
+TEST(SharedCores, ThreadsThatEachHaveTimeToSpareAreTooMuchForOneCore) {
+  for (const int cores : {4, 1}) {
+    Scene scene = slowed("shared", 4, 20);
+    scene.hosts = fmt::format(R"({{ name = "shared", nodes = "*", cores = {} }})", cores);
+    Fabric fabric(scene);
+    fabric.run_to(0s);
+    EXPECT_THAT(repeats_in(fabric, 3s), testing::IsEmpty());
+    EXPECT_EQ(fabric.sum("v", "streams_shed") > 0, cores == 1);
+  }
+}
+
+}  // namespace
+}  // namespace framelock::sim

@@ -1,0 +1,131 @@
+#include "media/admission.h"
+
+#include <gtest/gtest.h>
+
+namespace framelock {
+namespace {
+
+/// A machine that can carry so many flows. Eight are on air, four on preview and twelve carried.
+class Admitting : public testing::Test {
+ protected:
+  Admitting() {
+    for (std::uint32_t place = 0; place < 24; ++place) {
+      const Priority priority = place < 8    ? Priority::kOnAir
+                                : place < 12 ? Priority::kPreview
+                                             : Priority::kCarried;
+      claims.push_back({Id{place}, {priority, place}, 1});
+    }
+  }
+
+  int sent() const { return static_cast<int>(std::ranges::count_if(claims, &FlowClaim::is_sent)); }
+
+  void run_for(Duration span, double capacity) {
+    constexpr Duration kTick = 50ms;
+    for (const MonoTime end = now + span; now < end; now += kTick) {
+      const double share = sent() / capacity;
+      worker.lag = std::clamp<Duration>(worker.lag + scaled(kTick, share - 1), 0ms, 150ms);
+      behind_for = worker.lag > 3ms ? behind_for + kTick : 0ms;
+      worker.is_overloaded = behind_for > 120ms;
+      worker.time_behind += behind_for > 0ms ? kTick : 0ms;
+      worker.cpu_time += scaled(kTick, own_share_of_core * (worker.lag > 0ms ? 1 : share));
+      if (loses_air && worker.lag > 80ms) air_lost += 8 * kTick;
+      admission.update(now, {{worker}, air_lost, 100ms, [this] { return claims; }});
+      const int before = sent();
+      for (FlowClaim& claim : claims)
+        claim.is_sent = is_covered_for || !admission.limit() || claim.rank < admission.limit();
+      cuts += sent() < before ? 1 : 0;
+      fewest = std::min(fewest, sent());
+    }
+  }
+
+  std::vector<FlowClaim> claims;
+  Admission admission;
+  MonoTime now{1h};
+  WorkerLoad worker;
+  Duration behind_for{};
+  Duration air_lost{};
+  double own_share_of_core = 1;
+  bool loses_air = true;
+  bool is_covered_for = false;
+  int cuts = 0;
+  int fewest = 24;
+};
+
+TEST_F(Admitting, CarriedCamerasGoFirstAndThoseThatFitStay) {
+  run_for(25s, 21);
+  EXPECT_GE(fewest, 12);
+  EXPECT_EQ(sent(), 18);
+  EXPECT_EQ(cuts, 1);
+  EXPECT_EQ(admission.shed().size(), 6);
+}
+
+TEST_F(Admitting, PreviewsGoBeforeAnyOutput) {
+  run_for(25s, 8.5);
+  EXPECT_EQ(fewest, 8);
+}
+
+TEST_F(Admitting, TheFewestOutputsGoThatWillDo) {
+  run_for(2min, 6.8);
+  EXPECT_EQ(fewest, 6);
+  EXPECT_EQ(sent(), 6);
+  EXPECT_EQ(cuts, 2);
+}
+
+TEST_F(Admitting, NoOutputGoesForABriefOverloadOrWhileTheAirIsClean) {
+  run_for(500ms, 2);
+  run_for(10s, 100);
+  loses_air = false;
+  run_for(10s, 7);
+  EXPECT_EQ(fewest, 8);
+}
+
+TEST_F(Admitting, AllComeBackAtOnceWhenTheMachineIsMuchQuickerAndOtherwiseInSteps) {
+  run_for(5s, 5);
+  run_for(1s, 100);
+  EXPECT_EQ(admission.limit(), std::nullopt);
+  run_for(5min, 100);
+  run_for(5s, 20);
+  cuts = 0;
+  run_for(15s, 28);
+  EXPECT_EQ(admission.limit(), std::nullopt);
+  EXPECT_EQ(cuts, 0);
+}
+
+TEST_F(Admitting, OnSharedCoresItTriesEverMoreRarely) {
+  own_share_of_core = 0.3;
+  run_for(1min, 18.5);
+  cuts = 0;
+  run_for(5min, 18.5);
+  EXPECT_LE(cuts, 5);
+  EXPECT_GE(fewest, 8);
+}
+
+TEST_F(Admitting, MoreOnAirPushesIdleFlowsOutBeforeAnyWorkerFallsBehind) {
+  run_for(25s, 21);
+  claims.front().load = 5;
+  run_for(50ms, 21);
+  EXPECT_EQ(sent(), 14);
+}
+
+TEST_F(Admitting, ARouterThatOthersCoveredForHasNoLimitOnceItIsWell) {
+  is_covered_for = true;
+  run_for(5s, 20);
+  EXPECT_GE(admission.limit(), Rank{Priority::kPreview});
+  run_for(1500ms, 40);
+  EXPECT_EQ(admission.limit(), std::nullopt);
+}
+
+TEST(Limits, OneRouterOfThreeIsCoveredForUnlessAnotherIsDown) {
+  constexpr Rank kCarried{Priority::kCarried};
+  constexpr Rank kPreview{Priority::kPreview};
+  using Limits = std::vector<std::optional<Rank>>;
+  EXPECT_FALSE(is_outvoted(kCarried, Limits{kPreview, {}, {}}, 0));
+  EXPECT_TRUE(is_outvoted(kCarried, Limits{kPreview, kCarried, {}}, 0));
+  EXPECT_FALSE(is_outvoted(kPreview, Limits{kPreview, kCarried, {}}, 0));
+  EXPECT_TRUE(is_outvoted(kPreview, Limits{kPreview, {}}, 1));
+  EXPECT_FALSE(is_outvoted(kCarried, Limits(1), 2));
+  EXPECT_TRUE(is_outvoted(kCarried, Limits{kCarried}, 0));
+}
+
+}  // namespace
+}  // namespace framelock
