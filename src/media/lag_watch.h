@@ -42,7 +42,7 @@ class LagWatch {
     last_gain_ = std::max(last_gain_, now);
     if (lag <= kShortLag) last_stop_ = {};
   }
-  /// For a worker that is given the work that it missed only after a stop, so that its lag grows at first.
+  /// Some of the work that a stop has put off comes only after it, so the lag may grow at first.
   void expect_catching_up(MonoTime now, Duration stop) {
     if (last_ <= kShortLag) last_gain_ = std::max(last_gain_, now + std::min<Duration>(3 * stop, 1s));
   }

@@ -53,6 +53,7 @@ MonoTime MediaWorker::poll(MonoTime now) {
 }
 
 void MediaWorker::note_lag(MonoTime now, Duration lag) {
+  lag_watch_.expect_catching_up(now, standstill_watch_.length(now));
   lag_watch_.update(now, lag);
   if (lag_watch_.is_overloaded(now)) last_overloaded_ = now;
   last_lag_.store(lag, std::memory_order_relaxed);

@@ -35,8 +35,6 @@ class MediaWorker : public Actor {
 
   /// For each poll of a worker whose node sheds flows: how long the work that it is doing has waited.
   void note_lag(MonoTime now, Duration lag);
-  /// As LagWatch::expect_catching_up, if this poll ends a standstill.
-  void expect_catching_up(MonoTime now) { lag_watch_.expect_catching_up(now, standstill_watch_.length(now)); }
 
   WorkerKit kit_;
 

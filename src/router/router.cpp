@@ -189,6 +189,7 @@ void Router::watch_lan(MonoTime now) {
   }
   const bool is_overloaded =
       std::ranges::any_of(workers_.workers, [&](const auto& worker) { return worker->is_overloaded(now); });
+  if (std::exchange(is_overloaded_, is_overloaded) != is_overloaded) next_survey_ = now;
   lan_.update(now, neighbours, reporter_.is_port_full() || is_overloaded);
   reporter_.set_crowded(is_overloaded || lan_.is_crowded());
   shared_.is_lan_crowded = lan_.is_crowded();

@@ -82,6 +82,7 @@ class Router final : public Node, private CameraOutlook {
   TokenSync tokens_{*this};
   std::map<std::pair<Id, Id>, TwinFence> fences_;  ///< By output and first twin.
   Strain strain_;
+  bool is_overloaded_ = false;
   Duration hold_{};
   // As of the last survey.
   std::map<Id, std::vector<Route>> routes_;

@@ -141,7 +141,6 @@ void VenueWorker::on_packet(MonoTime /*now*/, const Packet& /*packet*/) {
 }
 
 MonoTime VenueWorker::on_poll(MonoTime now) {
-  expect_catching_up(now);
   note_lag(now, sender_.lag(now));
   const Rate rate = plan_->show->rate;
   if (kit_.timebase.show(now) >= rate.capture(next_capture_)) {
