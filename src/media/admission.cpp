@@ -70,7 +70,8 @@ void Admission::begin_overload(MonoTime now, const Scene& scene) {
   lag_to_beat_ = {};
   growth_ = kFirstGrowth;
   if (now - last_overloaded_ > 2 * kLongestPatience && !limit_) patience_ = kFirstPatience;
-  if (now - last_raised_ < kRelapse) patience_ = std::min(4 * patience_, kLongestPatience);
+  has_relapsed_ = now - last_raised_ < kRelapse;
+  if (has_relapsed_) patience_ = std::min(4 * patience_, kLongestPatience);
 }
 
 void Admission::on_overload(MonoTime now, const Scene& scene) {
@@ -80,6 +81,9 @@ void Admission::on_overload(MonoTime now, const Scene& scene) {
   const Duration lag = std::ranges::max(scene.workers, {}, &WorkerLoad::lag).lag;
   if (now < next_cut_) {
     lag_to_beat_ = std::max(lag_to_beat_, lag - kLeastGain);
+    // What is lost before a cut can have helped is no reason to shed an output.
+    air_lost_before_ = scene.air_lost;
+    if (limit_ >= kFirstIdle) began_ = now;
     return;
   }
   const bool is_draining = lag < lag_to_beat_;
@@ -95,13 +99,15 @@ bool Admission::cut(MonoTime now, const Scene& scene, Duration lag) {
     return claim.is_sent && claim.rank >= kFirstIdle;
   };
   const bool has_added_output = now - last_raised_ < kRelapse && limit_before_raise_ < kFirstIdle;
+  const bool has_shed_output = limit_ && limit_ < kFirstIdle;
   Rank limit;
   if (std::ranges::any_of(claims_, is_idle_and_sent)) {
     limit =
         std::max(limit_for(sent * (1 - kLeastCut - to_seconds(lag) / to_seconds(kDrainTime))), kFirstIdle);
   } else if (has_added_output) {
     limit = std::exchange(limit_before_raise_, kBeyondAll);
-  } else if (now - began_ >= kBriefOverload && scene.air_lost - air_lost_before_ >= kPriceOfAnOutput) {
+  } else if (now - began_ >= kBriefOverload &&
+             (has_shed_output || scene.air_lost - air_lost_before_ >= kPriceOfAnOutput)) {
     limit = limit_for(sent * (1 - kLeastCut));
     patience_ = std::max(patience_, kPatienceForOutputs);
   } else {
@@ -133,7 +139,10 @@ void Admission::step_up(MonoTime now, const Scene& scene) {
 double Admission::next_budget(MonoTime now, double busy) {
   const double sent = load_sent();
   const double fits = sent * kMostBusy / std::max(busy, 0.01);
-  const double safe = std::min({kSafeShare * too_much_, sent * (1 + kMostGrowth), fits});
+  // A worker that was busy all the time has a core to itself, so its time says truly what fits.
+  const bool can_trust_measure = busy_in_overload_ > kMostBusy && !has_relapsed_;
+  const double safe =
+      std::min({can_trust_measure ? fits : kSafeShare * too_much_, sent * (1 + kMostGrowth), fits});
   const auto next = std::ranges::lower_bound(claims_, *limit_, {}, &FlowClaim::rank);
   if (next == claims_.end() || now - last_overloaded_ < patience_) return safe;
 

@@ -83,6 +83,7 @@ class Admission {
   double too_much_ = 0;  ///< The least load that it was seen not to carry.
   Measure before_overload_;
   double busy_in_overload_ = 0;  ///< Of its busiest worker.
+  bool has_relapsed_ = false;    ///< It came of a step too far.
   MonoTime next_cut_;
   Duration lag_to_beat_{};  ///< A lag that has fallen below this is draining.
 

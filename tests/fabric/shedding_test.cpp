@@ -42,6 +42,7 @@ struct Slowness {
   std::string nodes;
   int too_slow_for_carried_us = 0;
   int too_slow_for_the_air_us = 0;
+  int repeats_at_first = 0;  ///< On each output.
 };
 void PrintTo(const Slowness& slowness, std::ostream* out) { *out << slowness.nodes; }
 
@@ -50,7 +51,10 @@ class Shedding : public testing::TestWithParam<Slowness> {};
 TEST_P(Shedding, CarriedCamerasGoAndTheAirKeepsItsProtection) {
   Fabric fabric(slowed(GetParam().nodes, GetParam().too_slow_for_carried_us, 20));
   fabric.run_to(0s);
-  EXPECT_THAT(repeats_in(fabric, 6s), testing::IsEmpty());
+  // Routers must see it, and their word must get to the gateway, while their sockets fill.
+  EXPECT_THAT(repeats_in(fabric, 1200ms),
+              testing::Each(testing::Pair(testing::_, testing::Le(GetParam().repeats_at_first))));
+  EXPECT_THAT(repeats_in(fabric, 4800ms), testing::IsEmpty());
   EXPECT_THAT(fabric.alarms(GetParam().nodes, "overloaded"),
               testing::AllOf(HasSubstr("carried: v1/cam"), Not(HasSubstr("on air"))));
   EXPECT_EQ(fabric.alarms("v", "congested"), "");
@@ -95,7 +99,8 @@ TEST_P(Shedding, ABriefStallOfABusyMachineShedsNothing) {
   EXPECT_EQ(fabric.first_alarm("", "overloaded", 3s), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Machines, Shedding, testing::Values(Slowness{"v1", 12, 35}, Slowness{"a", 28, 60}));
+INSTANTIATE_TEST_SUITE_P(Machines, Shedding,
+                         testing::Values(Slowness{"v1", 12, 35}, Slowness{"a", 28, 60, 6}));
 
 TEST(SharedCores, ThreadsThatEachHaveTimeToSpareAreTooMuchForOneCore) {
   for (const int cores : {4, 1}) {
