@@ -267,5 +267,69 @@ TEST(DrillScript, KeepsAWarmSwitchsCamerasOnPreviewForTheSecondBefore) {
   EXPECT_GT(warm, 100);
 }
 
+TEST(DrillFile, NamesEachMistakeOfHostsAndOfWhatComesAndGoes) {
+  const auto events = [](const std::string& first, const std::string& second) {
+    return "event = [{ at_s = 1, " + first + " }, { at_s = 2, " + second + " }]";
+  };
+  const std::string add = "do = 'add_venue', venue = 'v2'";
+  const std::string kill = "do = 'kill', node = 'v2'";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"host = [{ name = 'v1', nodes = 'london' }]", "already a site or host"},
+      {"host = [{ name = 'a', nodes = 'london' }, { name = 'b', nodes = '*' }]", "london/r1 is already on a"},
+      {events(kill, add), "v2 is not in the show at that time"},
+      {events(add, kill), "v2 has until 6 s to start"},
+      {events(add, add), "may be added only once"},
+      {events("do = 'remove_venue', venue = 'v2'", "do = 'camera_off', camera = 'v2/cam1'"),
+       "not in the show"},
+      {events(add, "do = 'remove_hub', hub = 'v1'"), "must name a hub"},
+      {events(add, "do = 'move', node = 'london/desk'"), "cannot be a desk"},
+      {events(add, "do = 'move_production', production = 'world', routers = 'london/r1'"), "three routers"}};
+  for (const auto& [text, cause] : cases) EXPECT_THAT(mistake_in(text), HasSubstr(cause));
+}
+
+Drill saturday(const Overrides& overrides = {}) {
+  return parse_drill(read_text_file(SOURCE_DIR "/drills/world-saturday.toml"), "a.toml", overrides);
+}
+
+TEST(DrillFile, AWorldSaturdayHasItsSizesAndItsRatesScaleTogether) {
+  const Drill drill = saturday({.mbps = 30});
+  const ShowPtr show = Staging(drill).whole_show({});
+  std::map<long, int> cameras;
+  for (const auto& [id, camera] : show->cameras) ++cameras[std::lround(camera.mbps)];
+  // Events add a camera and an output.
+  EXPECT_EQ(cameras, (std::map<long, int>{{6, 200}, {30, 161}, {150, 40}}));
+  EXPECT_EQ(show->outputs.size(), 201);
+  EXPECT_EQ(show->productions.size(), 50);
+  EXPECT_EQ(show->sounds.size(), 45);
+  EXPECT_EQ(show->nodes.size(), 130);
+  EXPECT_EQ(saturday({.duration_s = 5}).venues.size(), 44);
+}
+
+TEST(DrillFile, EveryMachineKeepsStoppingButNeverWithOneThatCoversForIt) {
+  std::map<std::string, int> stops;
+  std::map<std::string, Duration> team_is_whole;
+  for (const Event& event : saturday().events) {
+    for (const std::string& node : event.nodes) {
+      Duration& whole = team_is_whole[node.substr(0, node.find_last_not_of("0123456789") + 1)];
+      EXPECT_TRUE(event.at >= whole || !event.excuses.empty()) << node << " at " << to_seconds(event.at);
+      whole = event.at + *event.lasts;
+      stops[node] += event.is_routine && event.lasts <= 120ms ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(stops.size(), 130);
+  EXPECT_THAT(stops, testing::Each(testing::Pair(testing::_, testing::Gt(25))));
+}
+
+TEST(DrillCosts, BytesOrCoresBeyondTheirLimitsFailTheSixthCheck) {
+  const Expect expect = parse_drill(kSmallDrill + "expect = { max_bytes_ratio = 2, max_cores = 3 }").expect;
+  for (const auto& [costs, failures] :
+       {std::pair(Costs{200, 100, 3}, 0), {{201, 100, 3}, 1}, {{201, 100, 3.1}, 2}}) {
+    Verdict verdict;
+    judge_costs(expect, costs, verdict);
+    judge_costs({}, costs, verdict);
+    EXPECT_EQ(verdict.checks[kExpected].failures, failures);
+  }
+}
+
 }  // namespace
 }  // namespace framelock::drill

@@ -128,6 +128,12 @@ TEST_F(LiveDrill, Changes) {
   EXPECT_THAT(read_text_file(out / "frames.csv"), HasSubstr("v1/cam4"));
 }
 
+TEST_F(LiveDrill, Reshaping) {
+  const Json report = pass("tests/drills/reshaping.toml");
+  EXPECT_TRUE(report["playout_ms"]["paris/receiver"].contains("late/out1"));
+  EXPECT_THAT(read_text_file(out / "frames.csv"), HasSubstr("london/receiver,london/r4,world/out"));
+}
+
 TEST_F(LiveDrill, Upgrade) {
   pass("drills/upgrade.toml");
   for (const char* router : {"london-r1", "london-r2", "london-r3"}) EXPECT_EQ(starts(router), 2);

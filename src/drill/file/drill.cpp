@@ -8,6 +8,25 @@ std::string numbered(std::string_view owner, std::string_view stem, int number) 
   return fmt::format("{}/{}{}", owner, stem, number);
 }
 
+Range<Duration> life_of_site(const std::vector<Event>& events, std::string_view name) {
+  Range<Duration> life = kAlways;
+  for (const Event& event : events) {
+    if (event.site != name) continue;
+    adds_site(event.kind) ? life.low = event.at + kTimeToStart : life.high = event.at;
+  }
+  return life;
+}
+
+Range<Duration> life_of_production(const std::vector<Event>& events, std::string_view name) {
+  Range<Duration> life = kAlways;
+  for (const Event& event : events) {
+    if (event.kind == EventKind::kAddProduction && event.production == name)
+      life.low = event.at + kTimeToStart;
+    if (event.kind == EventKind::kRemoveProduction && event.production == name) life.high = event.at;
+  }
+  return life;
+}
+
 const SiteSpec& Drill::site_of(const NodeConfig& node) const {
   const std::string name = node.name.substr(0, node.name.find('/'));
   const std::vector<SiteSpec>& sites = std::ranges::count(venues, name, &SiteSpec::name) > 0 ? venues : hubs;

@@ -32,6 +32,8 @@ struct SiteSpec {
   int workers = 0;                   ///< Of each gateway or router. Zero for the product's choice.
   int receiver_workers = 0;          ///< Likewise.
   std::vector<std::string> returns;  ///< The outputs that come back to a venue.
+  std::vector<double> mbps;          ///< Of its first cameras, if it has its own. The rest have the last.
+  int mix_channels = 0;
 };
 
 /// A computer that several nodes share.
@@ -55,6 +57,7 @@ struct ProductionSpec {
   bool carry_all = false;
   std::vector<std::string> fallback;  ///< Cameras, "black" or "bars".
   Duration fallback_after = Fallback{}.after;
+  int mix_channels = 0;  ///< As at all its venues.
 };
 
 struct NetworkSpec {
@@ -127,11 +130,24 @@ enum class EventKind : std::uint8_t {
   kRemoveCamera,
   kAddOutput,
   kRemoveOutput,
+  kAddVenue,
+  kRemoveVenue,
+  kAddHub,
+  kRemoveHub,
+  kAddProduction,
+  kRemoveProduction,
+  kMoveProduction,
   kSetDelay,
   // Others.
   kCameraOff,
   kBurst,
 };
+
+/// Whether it only edits the show.
+inline bool is_change(EventKind kind) {
+  return kind >= EventKind::kAddCamera && kind <= EventKind::kSetDelay;
+}
+inline bool adds_site(EventKind kind) { return kind == EventKind::kAddVenue || kind == EventKind::kAddHub; }
 
 enum class Disk : std::uint8_t { kKept, kEmpty, kOld, kCorrupt };
 
@@ -153,6 +169,8 @@ struct Event {
   std::vector<std::string> cameras;
   std::string output;
   std::string production;
+  std::string site;                  ///< That comes or goes.
+  std::vector<std::string> routers;  ///< To which a production moves.
 
   Duration amount{};  ///< `extra_ms`, `extra_us`, `queue_ms`, `delay_ms` or `ms`.
   double share = 0;   ///< `share` or `loss`.
@@ -161,12 +179,15 @@ struct Event {
   Disk disk = Disk::kKept;
   bool gently = false;  ///< A kill by SIGTERM, as for an upgrade.
   int switches = 0;
+  bool is_routine = false;  ///< One of so many that it is not announced.
 };
 
 struct Expect {
   std::int64_t max_repeats = 0;
   double min_acked_share = 0.99;
   Duration max_cut = 500ms;
+  std::optional<double> max_bytes_ratio;  ///< Of what venues send to what was needed.
+  std::optional<double> max_cores;        ///< Of all nodes together.
 };
 
 struct Drill {
@@ -206,6 +227,17 @@ struct Drill {
   std::vector<std::string> nodes_named(std::string_view wanted) const;
 };
 
+/// A site or production that is added on air has this long to start, and then is held to every promise.
+inline constexpr Duration kTimeToStart = 5s;
+/// The life of what is in the show from the first to the last.
+inline constexpr Range<Duration> kAlways{-1000h, 1000h};
+
+/// The part of a drill with those events for which it is promised.
+Range<Duration> life_of_site(const std::vector<Event>& events, std::string_view name);
+Range<Duration> life_of_production(const std::vector<Event>& events, std::string_view name);
+
+/// "london" from "london/r3", or from "london".
+inline std::string owner_of(std::string_view name) { return std::string(name.substr(0, name.find('/'))); }
 /// "london/r3" from "london", "r" and 3.
 std::string numbered(std::string_view owner, std::string_view stem, int number);
 

@@ -17,17 +17,6 @@ constexpr double kMaxTroublePerMinute = 600;
 constexpr std::size_t kMaxSites = 500;
 constexpr auto kMaxInteger = std::numeric_limits<std::int64_t>::max();
 
-/// A number, or the two ends of a range.
-Range<Duration> read_range(const Setting& setting, Duration least, Duration most,
-                           Range<Duration> fallback = {}) {
-  if (!setting) return fallback;
-  const auto ends = setting.list();
-  if (ends.empty() || ends.size() > 2) setting.fail("must be a number, or a range such as [20, 80]");
-  const Range<Duration> range{ends.front().milliseconds(least, most), ends.back().milliseconds(least, most)};
-  if (range.low > range.high) setting.fail("must give the lower end first");
-  return range;
-}
-
 SiteSpec read_site_spec(const Setting& table, const Drill& drill) {
   SiteSpec site{.name = table["name"].name(),
                 .clock_offset = table["clock_offset_ms"].milliseconds(-24h, 24h, 0ms),
@@ -44,12 +33,28 @@ SiteSpec read_site_spec(const Setting& table, const Drill& drill) {
   return site;
 }
 
+/// `--mbps` changes them in proportion to the rate in [video].
+std::vector<double> read_rates(const Setting& setting, const SiteSpec& venue, double scale) {
+  std::vector<double> rates;
+  for (const Setting& item : setting.list())
+    rates.push_back(std::clamp(scale * item.number(kMinMbps, kMaxMbps), kMinMbps, kMaxMbps));
+  if (setting && (rates.empty() || std::ssize(rates) > venue.cameras))
+    setting.fail(
+        fmt::format("must be one rate, or a list of up to {}, for its cameras in turn", venue.cameras));
+  return rates;
+}
+
 void read_sites(const Setting& file, Drill& drill) {
+  const double scale = drill.mbps / file["video"]["mbps"].number(kMinMbps, kMaxMbps, Drill().mbps);
   for (const Setting& table : file["venue"].list()) {
     drill.venues.push_back(read_site_spec(table, drill));
     drill.venues.back().cameras = table["cameras"].count(1, kMaxVenueCameras, 24);
     drill.venues.back().free_cameras = table["free_cameras"].count(0, drill.venues.back().cameras, 0);
     drill.venues.back().gateways = table["gateways"].count(1, 2, 1);
+    drill.venues.back().mbps = read_rates(table["mbps"], drill.venues.back(), scale);
+    drill.venues.back().mix_channels = table["mix_channels"].count(0, kMaxChannels, 0);
+    if (drill.venues.back().mix_channels > 0 && drill.sound_channels > 0)
+      table["mix_channels"].fail("cannot go with `sound_channels`, which gives each camera its own sound");
   }
   for (const Setting& table : file["hub"].list()) {
     drill.hubs.push_back(read_site_spec(table, drill));
@@ -143,6 +148,11 @@ ProductionSpec read_production(const Setting& table, const Drill& drill) {
   if (spec.venues.empty()) {
     for (const SiteSpec& venue : drill.venues) spec.venues.push_back(venue.name);
   }
+  spec.mix_channels = find_named(drill.venues, spec.venues.front())->mix_channels;
+  for (const std::string& venue : spec.venues) {
+    if (find_named(drill.venues, venue)->mix_channels != spec.mix_channels)
+      table["venues"].fail(fmt::format("{} and {} need the same `mix_channels`", spec.venues.front(), venue));
+  }
   spec.carry_all = table["carry"].choice<bool>({{"needed", false}, {"all", true}}, false);
   read_fallback(table, drill, spec);
   return spec;
@@ -208,6 +218,25 @@ LinkSpec read_link(const Setting& table, const Drill& drill) {
   return spec;
 }
 
+void leave_out_site(Drill& drill, const std::string& name) {
+  for (auto* sites : {&drill.venues, &drill.hubs})
+    std::erase_if(*sites, [&](const SiteSpec& site) { return site.name == name; });
+  for (ProductionSpec& production : drill.productions) std::erase(production.venues, name);
+  for (HostSpec& host : drill.hosts)
+    std::erase_if(host.nodes, [&](const std::string& node) { return owner_of(node) == name; });
+}
+
+/// Events after the end are left out, and so is all that they would add.
+void leave_out_what_is_too_late(Drill& drill) {
+  for (; !drill.events.empty() && drill.events.back().at >= drill.duration; drill.events.pop_back()) {
+    const Event& event = drill.events.back();
+    if (adds_site(event.kind)) leave_out_site(drill, event.site);
+    if (event.kind == EventKind::kAddProduction)
+      std::erase_if(drill.productions,
+                    [&](const ProductionSpec& spec) { return spec.name == event.production; });
+  }
+}
+
 void read_video(const Setting& video, const Overrides& overrides, Drill& drill) {
   drill.rate = video["fps"].rate(drill.rate);
   drill.mbps = overrides.mbps.value_or(video["mbps"].number(kMinMbps, kMaxMbps, drill.mbps));
@@ -248,6 +277,15 @@ Expect read_expect(const Setting& table) {
   return {.max_repeats = table["max_repeats"].integer(0, kMaxInteger, usual.max_repeats),
           .min_acked_share = table["min_acked_share"].number(0, 1, usual.min_acked_share),
           .max_cut = table["max_cut_ms"].milliseconds(0ms, 1000 * kMaxDuration, usual.max_cut)};
+}
+
+Range<Duration> read_range(const Setting& setting, Duration least, Duration most, Range<Duration> fallback) {
+  if (!setting) return fallback;
+  const auto ends = setting.list();
+  if (ends.empty() || ends.size() > 2) setting.fail("must be a number, or a range such as [20, 80]");
+  const Range<Duration> range{ends.front().milliseconds(least, most), ends.back().milliseconds(least, most)};
+  if (range.low > range.high) setting.fail("must give the lower end first");
+  return range;
 }
 
 std::string read_site(const Setting& setting, const Drill& drill) {
@@ -311,7 +349,12 @@ Drill parse_drill(std::string_view text, const std::filesystem::path& origin, co
   for (const Setting& table : file["link"].list()) drill.links.push_back(read_link(table, drill));
   drill.operators = read_operators(file["operators"], drill.duration);
   drill.events = read_events(file, drill);
+  leave_out_what_is_too_late(drill);
+  if (drill.productions.empty()) file["production"].fail("one must be in the show from the start");
   drill.expect = read_expect(file["expect"]);
+  if (const Setting ratio = file["expect"]["max_bytes_ratio"])
+    drill.expect.max_bytes_ratio = ratio.number(0, 1e6);
+  if (const Setting cores = file["expect"]["max_cores"]) drill.expect.max_cores = cores.number(0, 1e6);
   file.reject_unknown_keys();
   return drill;
 }

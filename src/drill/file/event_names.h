@@ -31,6 +31,13 @@ inline const std::initializer_list<std::pair<std::string_view, EventKind>> kEven
     {"remove_camera", EventKind::kRemoveCamera},
     {"add_output", EventKind::kAddOutput},
     {"remove_output", EventKind::kRemoveOutput},
+    {"add_venue", EventKind::kAddVenue},
+    {"remove_venue", EventKind::kRemoveVenue},
+    {"add_hub", EventKind::kAddHub},
+    {"remove_hub", EventKind::kRemoveHub},
+    {"add_production", EventKind::kAddProduction},
+    {"remove_production", EventKind::kRemoveProduction},
+    {"move_production", EventKind::kMoveProduction},
     {"set_delay", EventKind::kSetDelay},
     {"camera_off", EventKind::kCameraOff},
     {"burst", EventKind::kBurst}};

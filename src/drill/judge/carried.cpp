@@ -3,6 +3,7 @@
 #include <set>
 
 #include "drill/judge/hearing.h"
+#include "drill/judge/stints.h"
 
 namespace framelock::drill {
 namespace {
@@ -13,8 +14,10 @@ constexpr double kLeastShareOfCamera = 0.99;
 constexpr Duration kHubRecovery = 3s;
 
 /// The frames that were captured in the judged time, early enough to be due in it.
-Range<FrameNumber> carried_frames(const Hearing& hearing, const Production& production, Id camera) {
-  const Span span = hearing.terms.judged_for(camera);
+Range<FrameNumber> carried_frames(const Hearing& hearing, const Production& production, Id camera,
+                                  Span at_hub) {
+  const Span judged = hearing.terms.judged_for(camera);
+  const Span span{std::max(judged.begin, at_hub.begin), std::min(judged.end, at_hub.end)};
   return {hearing.show.rate.frame_from(span.begin),
           production.first_due_from(hearing.show.rate, span.end) - 1};
 }
@@ -51,10 +54,17 @@ bool was_repeated_upstream(const Hearing& hearing, Id camera, FrameNumber frame)
 
 /// Whether the frame could not have come: its camera was off or excused, or the production had no healthy
 /// router left in the hub to take it, or to say so afterwards.
-bool is_excused(const Hearing& hearing, const Production& production, Id camera, Id hub, Span on_its_way) {
+bool is_excused(const Hearing& hearing, const Production& production, const std::vector<Stint>& stints,
+                Id camera, Id hub, Span on_its_way) {
   std::set<Id> standing;
-  for (const Id router : production.routers) {
-    if (hearing.show.nodes.at(router).site == hub) standing.insert(router);
+  for (auto stint = stints.begin(); stint != stints.end(); ++stint) {
+    // During a move, the routers on both sides of it count.
+    if ((stint != stints.begin() && on_its_way.end < stint[-1].span.end) ||
+        (stint + 1 != stints.end() && on_its_way.begin > stint[1].span.begin))
+      continue;
+    for (const Id router : stint->routers) {
+      if (hearing.show.nodes.at(router).site == hub) standing.insert(router);
+    }
   }
   for (const Incident& incident : hearing.terms.incidents) {
     if (incident.with_recovery().overlaps(on_its_way) &&
@@ -76,21 +86,23 @@ bool is_excused(const Hearing& hearing, const Production& production, Id camera,
   return standing.empty();
 }
 
-void check_hub(Hearing& hearing, const Production& production, Id hub) {
+void check_hub(Hearing& hearing, const Production& production, const std::vector<Stint>& stints, Id hub,
+               Span at_hub) {
   Finding& finding = hearing.verdict.checks[kCarried];
   const Show& show = hearing.show;
   std::int64_t owed = 0;
   std::int64_t lost = 0;
   std::string first_loss;
   for (const Id camera : production.carried) {
-    const auto frames = carried_frames(hearing, production, camera);
+    const auto frames = carried_frames(hearing, production, camera, at_hub);
     const auto arrived = arrivals(hearing, camera, hub, frames);
     Allowance allowance(hearing, Id{});
     std::vector<FrameNumber> missing;
     for (FrameNumber frame = frames.low; frame <= frames.high; ++frame) {
       if (arrived[frame - frames.low] || was_repeated_upstream(hearing, camera, frame)) continue;
       const Span on_its_way{show.rate.capture(frame), production.due(show.rate, frame)};
-      if (!is_excused(hearing, production, camera, hub, on_its_way) && !allowance.stalled(on_its_way)) {
+      if (!is_excused(hearing, production, stints, camera, hub, on_its_way) &&
+          !allowance.stalled(on_its_way)) {
         missing.push_back(frame);
       }
     }
@@ -135,11 +147,15 @@ std::int64_t count_merged(const Hearing& hearing) {
 void check_carried(Hearing& hearing) {
   const Show& show = hearing.show;
   for (const auto& [id, production] : show.productions) {
-    std::set<Id> hubs;
+    if (production.carried.empty()) continue;
+    std::vector<Stint> stints = stints_of(show, hearing.terms, show.outputs.at(production.outputs.front()));
     for (const Id output : production.outputs) {
-      for (const Id replica : show.outputs.at(output).replicas) hubs.insert(show.nodes.at(replica).site);
+      for (const Id replica : show.outputs.at(output).replicas)
+        stints.front().hubs.insert(show.nodes.at(replica).site);
     }
-    for (const Id hub : hubs) check_hub(hearing, production, hub);
+    for (const auto& [hub, times] : times_by_hub(stints)) {
+      for (const Span at_hub : times) check_hub(hearing, production, stints, hub, at_hub);
+    }
   }
   hearing.verdict.merged_frames = count_merged(hearing);
 }

@@ -4,21 +4,29 @@
 
 #include "drill/judge/hearing.h"
 #include "drill/judge/sound.h"
+#include "drill/judge/stints.h"
 
 namespace framelock::drill {
 namespace {
 
+/// While seats change hands, any of the old and new routers may be a replica.
+bool may_make(const std::vector<Stint>& stints, Id router) {
+  if (stints.size() == 1) return std::ranges::count(stints.front().makers, router) > 0;
+  return std::ranges::any_of(
+      stints, [&](const Stint& stint) { return std::ranges::count(stint.routers, router) > 0; });
+}
+
 /// The window of the delivery that a stream belongs to, or nothing if the show has no place for the stream.
-std::optional<Duration> window_of(const Show& show, const StreamKey& key) {
+std::optional<Duration> window_of(const Show& show, const Terms& terms, const StreamKey& key) {
   const Output* output = lookup(show.outputs, key.output);
   if (output == nullptr) return std::nullopt;
-  if (!key.handed_on() && std::ranges::count(output->replicas, key.from) == 0) return std::nullopt;
+  if (!key.handed_on() && !may_make(stints_of(show, terms, *output), key.from)) return std::nullopt;
   if (key.sent()) return 0ms;
   const Delivery* delivery = output->delivery_to(key.receiver);
   return delivery != nullptr ? std::optional(delivery->window) : std::nullopt;
 }
 
-void drop_strays(const Show& show, Record& record, Finding& finding) {
+void drop_strays(const Show& show, const Terms& terms, Record& record, Finding& finding) {
   const FrameNumber last = show.rate.frame_at(kEndOfTime);
   for (auto& [key, stream] : record.streams) {
     if (std::erase_if(stream.rows, [&](const Row& row) { return row.frame > last; }) == 0) continue;
@@ -26,7 +34,7 @@ void drop_strays(const Show& show, Record& record, Finding& finding) {
   }
   std::erase_if(record.streams, [&](const auto& entry) {
     const StreamKey& key = entry.first;
-    if (window_of(show, key)) return false;
+    if (window_of(show, terms, key)) return false;
     finding.fail("the show has no way for {} from {} to {}, yet the record has {} rows of it",
                  show.name_of(key.output), key.handed_on() ? "a router" : show.name_of(key.from),
                  key.sent() ? "a receiver" : show.name_of(key.receiver), entry.second.rows.size());
@@ -40,7 +48,7 @@ void trim(const Show& show, const Terms& terms, Record& record) {
     const StreamKey& key = entry.first;
     const Output& output = show.outputs.at(key.output);
     const Production& production = show.productions.at(output.production);
-    const Duration window = *window_of(show, key);
+    const Duration window = *window_of(show, terms, key);
     const auto frames = judged_frames(show, terms, output, window);
     const Span span = terms.judged_for(key.output);
     std::erase_if(entry.second.rows, [&](const Row& row) {
@@ -55,7 +63,7 @@ void trim(const Show& show, const Terms& terms, Record& record) {
 /// The checks of what was aired, as opposed to what operators were told.
 Hearing check_frames(const Show& show, const Terms& terms, Record& record) {
   Hearing hearing{show, terms, record, AsAcked(show, terms, record)};
-  drop_strays(show, record, hearing.verdict.checks[kPlayout]);
+  drop_strays(show, terms, record, hearing.verdict.checks[kPlayout]);
   join_departures(show, terms, record, hearing.verdict);
   mark_withdrawals(hearing.acked, record);
   trim(show, terms, record);
@@ -84,6 +92,17 @@ void judge_sound(SoundCase sound, Record& record, Verdict& verdict) {
 }
 
 }  // namespace
+
+void judge_costs(const Expect& expect, const Costs& costs, Verdict& verdict) {
+  Finding& finding = verdict.checks[kExpected];
+  const double ratio =
+      static_cast<double>(costs.venue_bytes) / std::max(1.0, static_cast<double>(costs.needed_bytes));
+  if (expect.max_bytes_ratio && ratio > *expect.max_bytes_ratio)
+    finding.fail("venues sent {:.3f} times the bytes needed, over max_bytes_ratio = {}", ratio,
+                 *expect.max_bytes_ratio);
+  if (expect.max_cores && costs.cores > *expect.max_cores)
+    finding.fail("the nodes took {:.2f} cores, over max_cores = {}", costs.cores, *expect.max_cores);
+}
 
 Verdict judge(const Show& show, const Terms& terms, Record& record) {
   std::optional<SoundCase> sound;

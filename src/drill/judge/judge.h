@@ -14,4 +14,13 @@ namespace framelock::drill {
 /// router, so that what remains is frames.csv.
 Verdict judge(const Show& show, const Terms& terms, Record& record);
 
+struct Costs {
+  std::uint64_t venue_bytes = 0;
+  std::uint64_t needed_bytes = 0;
+  double cores = 0;  ///< Of all nodes together.
+};
+
+/// The part of check 6 that is not in the record.
+void judge_costs(const Expect& expect, const Costs& costs, Verdict& verdict);
+
 }  // namespace framelock::drill

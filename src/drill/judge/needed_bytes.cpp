@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "drill/judge/stints.h"
 #include "media/synthetic.h"
 
 namespace framelock::drill {
@@ -13,12 +14,16 @@ using Timeline = std::map<FrameNumber, std::vector<Id>>;
 /// By camera and hub: first frames, and those just past the ends.
 using Needs = std::map<std::pair<Id, Id>, std::vector<std::pair<FrameNumber, FrameNumber>>>;
 
-void add_needs(const Show& show, const Output& output, const Timeline& timeline, Needs& needs) {
+void add_needs(const Show& show, const std::map<Id, std::vector<Span>>& hubs, const Timeline& timeline,
+               Needs& needs) {
   for (auto step = timeline.begin(); step != timeline.end(); ++step) {
     const FrameNumber end = std::next(step) == timeline.end() ? kForever : std::next(step)->first;
-    for (const Id replica : output.replicas) {
-      for (const Id camera : step->second)
-        needs[{camera, show.nodes.at(replica).site}].emplace_back(step->first, end);
+    for (const auto& [hub, times] : hubs) {
+      for (const Span time : times) {
+        const std::pair frames(std::max(step->first, show.rate.frame_from(time.begin)),
+                               std::min(end, show.rate.frame_at(time.end)));
+        for (const Id camera : step->second) needs[{camera, hub}].push_back(frames);
+      }
     }
   }
 }
@@ -43,9 +48,14 @@ Needs list_needs(const Show& show, const Terms& terms, const Record& record) {
       programs[id][show.rate.frame_from(life->begin)] = std::exchange(programs[id][0], {});
       programs[id][show.rate.frame_from(life->end)] = {};
     }
-    add_needs(show, output, programs[id], needs);
-    add_needs(show, output, previews[id], needs);
-    add_needs(show, output, {{0, show.productions.at(output.production).carried}}, needs);
+    const auto hubs = times_by_hub(stints_of(show, terms, output));
+    add_needs(show, hubs, programs[id], needs);
+    add_needs(show, hubs, previews[id], needs);
+    const Span* life = lookup(terms.lifetimes, id);
+    Timeline carried{{life != nullptr ? show.rate.frame_from(life->begin) : 0,
+                      show.productions.at(output.production).carried}};
+    if (life != nullptr) carried[show.rate.frame_from(life->end)] = {};
+    add_needs(show, hubs, carried, needs);
   }
   return needs;
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "drill/judge/hearing.h"
+#include "drill/judge/stints.h"
 
 namespace framelock::drill {
 namespace {
@@ -9,11 +10,10 @@ namespace {
 constexpr Duration kMaxLocalWindow = 15ms;
 constexpr Duration kMaxWindowBeyondPath = 60ms;
 
-Duration window_limit(const Show& show, const Output& output, Id receiver) {
+Duration window_limit(const Show& show, const std::vector<Stint>& stints, Id receiver) {
   const Id site = show.nodes.at(receiver).site;
   Duration limit = kMaxLocalWindow;
-  for (const Id replica : output.replicas) {
-    const Id from = show.nodes.at(replica).site;
+  for (const auto& [from, times] : times_by_hub(stints)) {
     if (from != site) limit = std::max(limit, show.usual_delay(from, site) + kMaxWindowBeyondPath);
   }
   return limit;
@@ -221,8 +221,9 @@ class Viewer {
 void check_playout(Hearing& hearing) {
   const Show& show = hearing.show;
   for (const auto& [id, output] : show.outputs) {
+    const std::vector<Stint> stints = stints_of(show, hearing.terms, output);
     for (const Delivery& delivery : output.deliveries) {
-      if (const Duration limit = window_limit(show, output, delivery.receiver); delivery.window > limit) {
+      if (const Duration limit = window_limit(show, stints, delivery.receiver); delivery.window > limit) {
         hearing.verdict.checks[kPlayout].fail("{} at {} has a window of {:.1f} ms, and may have {:.1f}",
                                               output.name, show.name_of(delivery.receiver),
                                               to_ms(delivery.window), to_ms(limit));

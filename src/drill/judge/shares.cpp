@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "drill/judge/hearing.h"
+#include "drill/judge/stints.h"
 
 namespace framelock::drill {
 namespace {
@@ -13,18 +14,23 @@ constexpr double kLeastShare = 0.99;
 /// In order.
 using Frames = std::vector<FrameNumber>;
 
-/// The judged frames that were due when no event had been in force for a while.
-Frames quiet_frames(const Hearing& hearing, const Output& output, const Delivery& delivery) {
+/// The judged frames that were due in the stint, when no event had been in force for a while.
+Frames quiet_frames(const Hearing& hearing, const Output& output, const Delivery& delivery, Span stint) {
+  std::vector<Span> unquiet;
+  for (const Incident& incident : hearing.terms.incidents) {
+    // A receiver that stops while the copy is on its way cannot vouch for it.
+    const bool is_its = std::ranges::count(incident.subjects, delivery.receiver) > 0;
+    unquiet.push_back(
+        {incident.span.begin - (is_its ? delivery.window : 0s), incident.span.end + kQuietAfter});
+  }
+  std::ranges::sort(unquiet, {}, &Span::begin);
   const auto judged = judged_frames(hearing.show, hearing.terms, output, delivery.window);
   Frames quiet;
+  auto next = unquiet.begin();
   for (FrameNumber frame = judged.low; frame <= judged.high; ++frame) {
     const ShowTime due = hearing.due(output.id, frame);
-    const bool is_quiet = std::ranges::none_of(hearing.terms.incidents, [&](const Incident& incident) {
-      // A receiver that stops while the copy is on its way cannot vouch for it.
-      const bool is_its = std::ranges::count(incident.subjects, delivery.receiver) > 0;
-      return incident.span.overlaps({due - kQuietAfter, is_its ? due + delivery.window : due});
-    });
-    if (is_quiet) quiet.push_back(frame);
+    while (next != unquiet.end() && next->end < due) ++next;
+    if (stint.holds(due) && (next == unquiet.end() || due < next->begin)) quiet.push_back(frame);
   }
   return quiet;
 }
@@ -94,18 +100,18 @@ Frames whole_seconds(Rate rate, const Frames& frames) {
   return firsts;
 }
 
-}  // namespace
-
-void check_shares(Hearing& hearing, const Output& output, const Delivery& delivery) {
-  const Frames quiet = quiet_frames(hearing, output, delivery);
+void check_stint(Hearing& hearing, const Output& output, const Delivery& delivery, const Stint& stint) {
+  const Frames quiet = quiet_frames(hearing, output, delivery, stint.span);
   const auto debt_of = [&](Id replica, const Frames& owed) {
     const StreamKey key{output.id, delivery.receiver, replica};
     return Debt{key, owed.size(),
                 unexcused(hearing, key, delivery.window, without(owed, arrived(hearing, key, true)))};
   };
-  Debt first = debt_of(output.replicas[0], quiet);
-  Debt second = debt_of(output.replicas[1], quiet);
-  if (first.share() < second.share()) std::swap(first, second);
+  std::vector<Debt> debts;
+  for (const Id maker : stint.makers) debts.push_back(debt_of(maker, quiet));
+  std::ranges::stable_sort(debts, std::greater(), &Debt::share);
+  const Debt& first = debts.at(0);
+  const Debt& second = debts.at(1);
   settle(hearing, first, "due in quiet times");
   const StreamKey handed_on{output.id, delivery.receiver};
   const auto& tried = hearing.stream(handed_on).withheld;
@@ -125,6 +131,13 @@ void check_shares(Hearing& hearing, const Output& output, const Delivery& delive
       without(quiet, among(arrived(hearing, first.key, false), arrived(hearing, second.key, false)));
   settle(hearing, debt_of(second.key.from, among(pictures, withheld)), "with which the standby was tried");
   settle(hearing, debt_of(second.key.from, among(pictures, first.missing)), "that were left to the standby");
+}
+
+}  // namespace
+
+void check_shares(Hearing& hearing, const Output& output, const Delivery& delivery) {
+  for (const Stint& stint : stints_of(hearing.show, hearing.terms, output))
+    check_stint(hearing, output, delivery, stint);
 }
 
 }  // namespace framelock::drill

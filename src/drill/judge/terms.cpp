@@ -29,14 +29,15 @@ Incident Incident::of(const Event& event, ShowTime start) {
   for (const auto& name : {event.links.first, event.links.second}) {
     if (!name.empty() && name != kAnySite) incident.sites.push_back(id_of(name));
   }
+  if (event.kind == EventKind::kMoveProduction) {
+    incident.span.end = begin + kTimeToMove;
+    incident.production = id_of(event.production);
+    for (const auto& name : event.routers) incident.routers.push_back(id_of(name));
+  }
   return incident;
 }
 
-bool Incident::is_fault() const {
-  using enum EventKind;
-  return std::ranges::count(
-             std::array{kBurst, kAddCamera, kRemoveCamera, kAddOutput, kRemoveOutput, kSetDelay}, kind) == 0;
-}
+bool Incident::is_fault() const { return kind != EventKind::kBurst && !is_change(kind); }
 
 Terms Terms::of(const Drill& drill, Span judged) {
   Terms terms{.judged = judged, .expect = drill.expect, .patience = drill.operators.patience};

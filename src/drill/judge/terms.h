@@ -11,6 +11,9 @@ namespace framelock::drill {
 /// The end of what is never undone. It leaves room for arithmetic.
 inline constexpr ShowTime kEndOfTime{Duration::max() / 2};
 
+/// A production has this long to get to its new routers. It must lose no frame meanwhile.
+inline constexpr Duration kTimeToMove = 10s;
+
 /// An event as it happened.
 struct Incident {
   EventKind kind = EventKind::kCut;
@@ -21,6 +24,8 @@ struct Incident {
   std::optional<ShowTime> done;  ///< When a kill was truly carried out, if that was later than planned.
   std::vector<Id> sites;         ///< Those that a network event names.
   bool is_mild = false;          ///< A network event that its subjects must ride out.
+  Id production{};
+  std::vector<Id> routers;  ///< To which that moves.
 
   static Incident of(const Event& event, ShowTime start);
   bool befalls(EventKind what, Id subject) const {

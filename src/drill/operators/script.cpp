@@ -48,7 +48,7 @@ class Writer {
   Writer(const Drill& drill, const Show& show)
       : drill_(drill),
         show_(show),
-        tenures_(tenures(drill)),
+        tenures_(tenures(drill, show)),
         dice_(drill.seed, "operators"),
         outputs_(show.outputs, drill.operators.zipf, dice_),
         cameras_(show.cameras, drill.operators.zipf, dice_) {}
@@ -56,8 +56,11 @@ class Writer {
   Script write() {
     std::vector<Id> desks = drill_.operators.desks;
     if (desks.empty()) {
-      std::ranges::copy_if(show_.node_order, std::back_inserter(desks),
-                           [&](Id id) { return show_.nodes.at(id).role == Role::kDesk; });
+      std::ranges::copy_if(show_.node_order, std::back_inserter(desks), [&](Id id) {
+        const NodeConfig& node = show_.nodes.at(id);
+        return node.role == Role::kDesk &&
+               std::ranges::count(drill_.events, owner_of(node.name), &Event::site) == 0;
+      });
     }
     for (int index = 0; index < drill_.operators.count && !desks.empty(); ++index) {
       script_.operators.push_back({"op" + std::to_string(index + 1), desks[index % desks.size()]});
@@ -122,10 +125,14 @@ class Writer {
 
   std::vector<Id> draw_cameras(const Production& production, const Output& output, Duration at) {
     std::vector<Id> cameras;
+    // What is on air cannot be removed, so they leave alone a camera that goes before their production does.
+    const auto stays = [&, end = life_of_production(drill_.events, production.name).high](Id id) {
+      return !tenures_.contains(id) || tenures_.at(id).high >= end;
+    };
     while (cameras.size() < output.initial.size()) {
       const auto camera = cameras_.draw(dice_, [&](Id id) {
         return std::ranges::count(production.venues, show_.cameras.at(id).venue) > 0 && exists(id, at) &&
-               std::ranges::count(cameras, id) == 0;
+               stays(id) && std::ranges::count(cameras, id) == 0;
       });
       cameras.push_back(camera.value_or(output.initial[cameras.size()]));
     }

@@ -1,11 +1,9 @@
 #include "drill/plan/lineup.h"
 
-#include "drill/file/drill_file.h"
+#include "show/input_error.h"
 
 namespace framelock::drill {
 namespace {
-
-constexpr Range<Duration> kAlways{-kMaxDuration, 2 * kMaxDuration};
 
 /// Each output starts on the cameras that the fewest others start on, taking the venues in turn. A
 /// production's first outputs start on its cascades.
@@ -18,12 +16,17 @@ void allot_cameras(const Drill& drill, Lineup& lineup) {
   std::ranges::stable_sort(productions, {}, [](const ProductionSpec& spec) { return spec.venues.size(); });
   for (const ProductionSpec& production : productions) {
     std::multimap<std::pair<int, int>, std::string> by_uses;
+    const Range<Duration> needed = life_of_production(drill.events, production.name);
     for (const std::string& venue : production.venues) {
       for (int number = 1; number <= find_named(drill.venues, venue)->cameras; ++number) {
         const std::string camera = numbered(venue, "cam", number);
-        if (!passing.contains(id_of(camera))) by_uses.emplace(std::pair(uses[camera], number), camera);
+        const auto* life = lookup(passing, id_of(camera));
+        if (life == nullptr || (life->low <= needed.low && life->high >= needed.high))
+          by_uses.emplace(std::pair(uses[camera], number), camera);
       }
     }
+    if (by_uses.empty())
+      throw InputError(production.name + " needs a venue that is in the show for as long as it is");
     auto cascade = production.cascade.begin();
     for (const std::string& output : outputs) {
       if (!output.starts_with(production.name + '/')) continue;
@@ -61,12 +64,18 @@ Lineup Lineup::of(const Drill& drill) {
     for (int number = 1; number <= spec.outputs; ++number)
       lineup.outputs.push_back(numbered(spec.name, "out", number));
   }
+  for (const Event& event : drill.events) {
+    if (adds_site(event.kind)) lineup.absent_sites.insert(event.site);
+    if (event.kind == EventKind::kAddProduction) lineup.absent_productions.insert(event.production);
+  }
   allot_cameras(drill, lineup);
   return lineup;
 }
 
 Lineup Lineup::fullest(const Drill& drill) const {
   Lineup all = *this;
+  all.absent_sites.clear();
+  all.absent_productions.clear();
   for (const Event& event : drill.events) {
     if (event.kind == EventKind::kAddCamera || event.kind == EventKind::kAddOutput)
       all.apply(drill, event, {});
@@ -79,6 +88,11 @@ void Lineup::apply(const Drill& drill, const Event& event, ShowTime now) {
   if (event.kind == EventKind::kRemoveCamera) std::erase(cameras, event.cameras.front());
   if (event.kind == EventKind::kAddOutput) outputs.push_back(event.output);
   if (event.kind == EventKind::kRemoveOutput) std::erase(outputs, event.output);
+  if (!event.site.empty()) absent_sites.insert(event.site);
+  if (adds_site(event.kind)) absent_sites.erase(event.site);
+  if (event.kind == EventKind::kAddProduction) absent_productions.erase(event.production);
+  if (event.kind == EventKind::kRemoveProduction) absent_productions.insert(event.production);
+  if (event.kind == EventKind::kMoveProduction) routers[event.production] = event.routers;
   if (event.kind == EventKind::kSetDelay)
     delay_changes[event.production] = {drill.rate.frame_from(now + kTimeToAir), event.amount};
   if (event.kind == EventKind::kMove) machines[event.nodes.front()] = spare_machine(drill, event);
@@ -90,23 +104,33 @@ int Lineup::spare_machine(const Drill& drill, const Event& event) const {
 
 std::map<Id, Range<Duration>> lifetimes(const Drill& drill) {
   std::map<Id, Range<Duration>> lives;
+  const auto confine = [&](const std::string& name, Range<Duration> to) {
+    if (to.low == kAlways.low && to.high == kAlways.high) return;
+    auto& life = lives.emplace(id_of(name), kAlways).first->second;
+    life = {std::max(life.low, to.low), std::min(life.high, to.high)};
+  };
+  for (const SiteSpec& venue : drill.venues) {
+    const Range<Duration> life = life_of_site(drill.events, venue.name);
+    for (int number = 1; number <= venue.cameras; ++number)
+      confine(numbered(venue.name, "cam", number), life);
+  }
+  for (const ProductionSpec& spec : drill.productions) {
+    const Range<Duration> life = life_of_production(drill.events, spec.name);
+    for (int number = 1; number <= spec.outputs; ++number) confine(numbered(spec.name, "out", number), life);
+  }
   for (const Event& event : drill.events) {
     const bool adds = event.kind == EventKind::kAddCamera || event.kind == EventKind::kAddOutput;
     if (!adds && event.kind != EventKind::kRemoveCamera && event.kind != EventKind::kRemoveOutput) continue;
-    const Id id = id_of(event.output.empty() ? event.cameras.front() : event.output);
-    auto& life = lives.emplace(id, kAlways).first->second;
-    if (adds) life.low = event.at + kTimeToAir;
-    if (!adds) life.high = event.at;
+    const std::string& name = event.output.empty() ? event.cameras.front() : event.output;
+    confine(name, (event.output.empty() ? life_of_site : life_of_production)(drill.events, owner_of(name)));
+    confine(name, {adds ? event.at + kTimeToAir : kAlways.low, adds ? kAlways.high : event.at});
   }
   return lives;
 }
 
-std::map<Id, Range<Duration>> tenures(const Drill& drill) {
+std::map<Id, Range<Duration>> tenures(const Drill& drill, const Show& show) {
   auto tenures = lifetimes(drill);
-  for (const Event& event : drill.events) {
-    if (event.kind == EventKind::kRemoveCamera) tenures.at(id_of(event.cameras.front())) = {};
-    if (event.kind == EventKind::kRemoveOutput) tenures.at(id_of(event.output)).high -= kTimeToAir;
-  }
+  for (auto& [id, tenure] : tenures) tenure.high -= show.outputs.contains(id) ? kTimeToAir : 0s;
   return tenures;
 }
 

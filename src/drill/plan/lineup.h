@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "drill/file/drill.h"
 
@@ -14,6 +15,10 @@ struct Lineup {
   std::map<std::string, DelayChange> delay_changes;         ///< By production.
   std::map<std::string, int> machines;                      ///< By node. See Addresses.
   std::map<std::string, int> workers;                       ///< By node, if not left to the product.
+  std::map<std::string, std::vector<std::string>> routers;  ///< By production, likewise.
+  // Their cameras and outputs are listed above all the same.
+  std::set<std::string> absent_sites;
+  std::set<std::string> absent_productions;
 
   /// At the drill's start.
   static Lineup of(const Drill& drill);
@@ -35,8 +40,7 @@ inline constexpr Duration kTimeToAir = 2s;
 
 /// The part of the drill for which each camera or output that comes or goes is promised.
 std::map<Id, Range<Duration>> lifetimes(const Drill& drill);
-/// The same, for operators' choices. They leave alone a camera that is to be removed, and an output that soon
-/// is.
-std::map<Id, Range<Duration>> tenures(const Drill& drill);
+/// The same, for operators' choices. They leave alone an output that is soon to be removed.
+std::map<Id, Range<Duration>> tenures(const Drill& drill, const Show& show);
 
 }  // namespace framelock::drill

@@ -21,17 +21,31 @@ std::vector<std::string> parts_of(const std::string& owner, const std::vector<st
   return parts;
 }
 
-std::string production_text(const Drill& drill, const ProductionSpec& spec, const Lineup& lineup) {
+std::string production_text(const Drill& drill, const ProductionSpec& spec, const Lineup& lineup,
+                            const std::map<std::string, Duration>* windows) {
+  std::vector<std::string> venues = spec.venues;
+  std::erase_if(venues, [&](const std::string& venue) { return lineup.absent_sites.contains(venue); });
+  const auto* routers = lookup(lineup.routers, spec.name);
+  const std::string placement = routers != nullptr
+                                    ? "routers = " + quote(*routers)
+                                    : "survive = " + quote(spec.survive_hub ? "hub" : "router");
   auto text = fmt::format(
-      "\n[[production]]\nname = {}\nhub = {}\nlayers = {}\ndelay_ms = {}\nsurvive = \"{}\"\ndeliver = {}\n"
+      "\n[[production]]\nname = {}\nhub = {}\nlayers = {}\ndelay_ms = {}\n{}\ndeliver = {}\n"
       "venues = {}\ncarry = \"{}\"\n",
-      quote(spec.name), quote(spec.hub), spec.layers, to_ms(spec.delay), spec.survive_hub ? "hub" : "router",
-      quote(spec.deliver), quote(spec.venues), spec.carry_all ? "all" : "needed");
+      quote(spec.name), quote(spec.hub), spec.layers, to_ms(spec.delay), placement, quote(spec.deliver),
+      quote(venues), spec.carry_all ? "all" : "needed");
+  if (windows != nullptr) {
+    for (const auto& [site, window] : *windows)
+      text += fmt::format("window_ms.{} = {}\n", quote(site), to_ms(window));
+  }
+  if (spec.mix_channels > 0)
+    text += fmt::format("sound = [{{ format = \"L24/48000/{}\", follow = \"venue\" }}]\n", spec.mix_channels);
   if (!spec.cascade.empty()) text += fmt::format("cascade = {}\n", quote(spec.cascade));
   if (spec.slack) text += fmt::format("slack_ms = {}\n", to_ms(*spec.slack));
   std::vector<std::string> fallback = spec.fallback;
   std::erase_if(fallback, [&](const std::string& name) {  // An event may have removed the camera.
-    return name.find('/') != std::string::npos && std::ranges::count(lineup.cameras, name) == 0;
+    return name.find('/') != std::string::npos &&
+           (std::ranges::count(lineup.cameras, name) == 0 || lineup.absent_sites.contains(owner_of(name)));
   });
   if (!fallback.empty())
     text +=
@@ -51,6 +65,15 @@ std::string production_text(const Drill& drill, const ProductionSpec& spec, cons
                         deliver == spec.deliver ? "" : ", deliver = " + quote(deliver));
   }
   return text + "]\n";
+}
+
+void widen(std::map<std::string, Duration>& windows, const Show& show, Id production) {
+  for (const Id output : show.productions.at(production).outputs) {
+    for (const Delivery& delivery : show.outputs.at(output).deliveries) {
+      Duration& window = windows[show.name_of(show.nodes.at(delivery.receiver).site)];
+      window = std::max(window, delivery.window);
+    }
+  }
 }
 
 bool meddles(const Event& event) {
@@ -99,6 +122,31 @@ Staging::Staging(const Drill& drill, Addresses addresses)
   // A node's workers cannot change on air, so each starts with as many as it will ever need.
   const ShowPtr show = whole_show(opening_);
   for (const auto& [id, node] : show->nodes) opening_.workers[node.name] = node.workers;
+  const auto reshapes = [](const Event& event) {
+    return event.kind >= EventKind::kAddVenue && event.kind <= EventKind::kMoveProduction;
+  };
+  if (std::ranges::any_of(drill.events, reshapes)) fix_placement(*show);
+}
+
+/// Where the product would put a production depends on what else is in the show, and the judge must know.
+void Staging::fix_placement(const Show& whole) {
+  for (const auto& [id, production] : whole.productions) {
+    for (const Id router : production.routers)
+      opening_.routers[production.name].push_back(whole.name_of(router));
+  }
+  Lineup lineup = opening_;
+  ShowPtr show = parse_show(show_text(lineup), "the drill's show at its start");
+  for (const Event& event : drill_.events) {
+    if (!is_change(event.kind)) continue;
+    lineup.apply(drill_, event, {});
+    const ShowPtr before = std::exchange(
+        show, parse_show(show_text(lineup), fmt::format("the drill's show at {} s", to_seconds(event.at))));
+    if (event.kind != EventKind::kMoveProduction) continue;
+    auto windows = std::exchange(windows_[event.production], {});
+    widen(windows, *before, id_of(event.production));
+    widen(windows, *parse_show(show_text(lineup)), id_of(event.production));
+    windows_[event.production] = std::move(windows);
+  }
 }
 
 ShowPtr Staging::whole_show(const Lineup& last) const {
@@ -122,14 +170,10 @@ std::string Staging::show_text(const Lineup& lineup) const {
   if (!network_.links.empty())
     text += fmt::format("mtu = {}\n", std::ranges::min(network_.links, {}, &LinkSettings::mtu).mtu);
   for (const SiteSpec& venue : drill_.venues) {
-    text += fmt::format("\n[[venue]]\nname = {}\ncameras = {}\n", quote(venue.name),
-                        quote(parts_of(venue.name, lineup.cameras)));
-    if (!venue.hub.empty()) text += fmt::format("hub = {}\n", quote(venue.hub));
-    for (const std::string& gateway : drill_.nodes_named(venue.name))
-      text += (venue.gateways > 1 ? "\n[[venue.gateway]]\n" : "") + node_text(lineup, venue, gateway);
-    text += receivers_text(lineup, venue);
+    if (!lineup.absent_sites.contains(venue.name)) text += venue_text(lineup, venue);
   }
   for (const SiteSpec& hub : drill_.hubs) {
+    if (lineup.absent_sites.contains(hub.name)) continue;
     text += fmt::format("\n[[hub]]\nname = {}\n", quote(hub.name));
     for (const std::string& router : drill_.nodes_named(hub.name)) {
       text += "\n[[hub.router]]\n" + node_text(lineup, hub, router);
@@ -139,9 +183,33 @@ std::string Staging::show_text(const Lineup& lineup) const {
     text += fmt::format("\n[[hub.desk]]\nlisten = \"{}\"\n{}",
                         addresses_.api(lineup.machines.at(desk)).to_string(), node_text(lineup, hub, desk));
   }
-  for (const ProductionSpec& production : drill_.productions)
-    text += production_text(drill_, production, lineup);
-  return text + links_text();
+  for (const ProductionSpec& production : drill_.productions) {
+    if (!lineup.absent_productions.contains(production.name))
+      text += production_text(drill_, production, lineup, lookup(windows_, production.name));
+  }
+  return text + links_text(lineup);
+}
+
+std::string Staging::venue_text(const Lineup& lineup, const SiteSpec& venue) const {
+  std::string text = fmt::format("\n[[venue]]\nname = {}\n", quote(venue.name));
+  const std::vector<std::string> cameras = parts_of(venue.name, lineup.cameras);
+  if (venue.mbps.empty()) {
+    text += fmt::format("cameras = {}\n", quote(cameras));
+  } else {
+    text += "camera = [\n";
+    for (const std::string& camera : cameras) {
+      const std::size_t number = std::stoul(camera.substr(std::string_view("cam").size()));
+      text += fmt::format("  {{ name = {}, mbps = {} }},\n", quote(camera),
+                          venue.mbps[std::min(number, venue.mbps.size()) - 1]);
+    }
+    text += "]\n";
+  }
+  if (venue.mix_channels > 0)
+    text += fmt::format("sound = [{{ name = \"mix\", format = \"L24/48000/{}\" }}]\n", venue.mix_channels);
+  if (!venue.hub.empty()) text += fmt::format("hub = {}\n", quote(venue.hub));
+  for (const std::string& gateway : drill_.nodes_named(venue.name))
+    text += (venue.gateways > 1 ? "\n[[venue.gateway]]\n" : "") + node_text(lineup, venue, gateway);
+  return text + receivers_text(lineup, venue);
 }
 
 std::string Staging::receivers_text(const Lineup& lineup, const SiteSpec& site) const {
@@ -174,7 +242,7 @@ std::string Staging::node_text(const Lineup& lineup, const SiteSpec& site, const
   return text + "]\n";
 }
 
-std::string Staging::links_text() const {
+std::string Staging::links_text(const Lineup& lineup) const {
   std::map<Id, std::string> names;
   for (const auto* sites : {&drill_.venues, &drill_.hubs}) {
     for (const SiteSpec& site : *sites) names[id_of(site.name)] = site.name;
@@ -188,6 +256,7 @@ std::string Staging::links_text() const {
       out.push_back(to_ms(link++->delay));
       back.push_back(to_ms(link++->delay));
     }
+    if (lineup.absent_sites.contains(between[0]) || lineup.absent_sites.contains(between[1])) continue;
     text += fmt::format("\n[[link]]\nbetween = {}\ndelay_ms = [{}]\n", quote(between), fmt::join(out, ", "));
     if (back != out) text += fmt::format("return_delay_ms = [{}]\n", fmt::join(back, ", "));
   }
@@ -209,11 +278,14 @@ EmulatedEndpoint Staging::endpoint(int machine, Id site, Path path) const {
 EmulatorPlan Staging::emulator_plan() const {
   const ShowPtr show = whole_show(opening_);
   EmulatorPlan plan{.network = network_, .gso = drill_.network.gso};
+  double mean_mbps = 0;
+  for (const auto& [id, camera] : show->cameras) mean_mbps += camera.mbps;
+  mean_mbps /= static_cast<double>(show->cameras.size());
   const auto add = [&](const std::string& name, int machine) {
     const NodeConfig& node = show->nodes.at(id_of(name));
     const int copies = show->protection == Protection::kCoded ? 2 : show->paths;
     EmulatedNode emulated{node.id, node.site, !show->is_at_venue(node.id), node.workers};
-    emulated.inbound_mbps = inbound_streams(*show, node) * drill_.mbps * copies;
+    emulated.inbound_mbps = inbound_streams(*show, node) * mean_mbps * copies;
     for (Path path = 0; path <= show->paths; ++path)
       emulated.paths.push_back(endpoint(machine, node.site, path));
     plan.nodes.push_back(std::move(emulated));

@@ -24,15 +24,19 @@ class Staging {
   EmulatorPlan emulator_plan() const;
 
  private:
+  void fix_placement(const Show& whole);
+  std::string venue_text(const Lineup& lineup, const SiteSpec& venue) const;
   std::string receivers_text(const Lineup& lineup, const SiteSpec& site) const;
   std::string node_text(const Lineup& lineup, const SiteSpec& site, const std::string& node) const;
-  std::string links_text() const;
+  std::string links_text(const Lineup& lineup) const;
   EmulatedEndpoint endpoint(int machine, Id site, Path path) const;
 
   const Drill& drill_;
   Addresses addresses_;
   NetworkPlan network_;
   Lineup opening_;
+  /// For each production that moves, by site: the longest that it ever needs, so that playout keeps its time.
+  std::map<std::string, std::map<std::string, Duration>> windows_;
 };
 
 }  // namespace framelock::drill

@@ -35,10 +35,12 @@ Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folde
   write_private_file(folder.show_file(), staging.show_text(lineup_));
   show_ = load_show(folder.show_file());
   write_missing_bundles(*show_);
-  for (const auto& [id, node] : show_->nodes) {
+  const ShowPtr whole = parse_show(staging.show_text(lineup_.fullest(drill)), folder.show_file());
+  for (const auto& [id, node] : whole->nodes) {
     std::filesystem::remove(folder.log(node));
     Faults& faults =
         machines_.try_emplace(node.name, folder, node, folder.show_file()).first->second.faults();
+    if (!show_->nodes.contains(id)) machines_.at(node.name).kill(false);
     const SiteSpec& site = drill.site_of(node);
     faults.wall_offset_ns = site.clock_offset.count();
     faults.drift_ppb = std::llround(site.clock_drift_ppm * 1000);
@@ -62,7 +64,7 @@ std::vector<std::string> Cluster::tend() {
 void Cluster::begin(const Event& event, ShowTime start) {
   bend(event, +1);
   if (event.kind == EventKind::kTwin) start_twin(event);
-  if (event.kind >= EventKind::kMove && event.kind <= EventKind::kSetDelay) rewrite_show(event, start);
+  if (event.kind == EventKind::kMove || is_change(event.kind)) rewrite_show(event, start);
 }
 
 void Cluster::undo(const Event& event) {
@@ -132,7 +134,11 @@ void Cluster::start_twin(const Event& event) {
 void Cluster::rewrite_show(const Event& event, ShowTime start) {
   lineup_.apply(drill_, event, start + event.at);
   write_private_file(folder_.show_file(), staging_.show_text(lineup_));
-  for (auto& [name, machine] : machines_) machine.reload();
+  if (adds_site(event.kind)) write_missing_bundles(*load_show(folder_.show_file()));
+  for (auto& [name, machine] : machines_) {
+    machine.reload();
+    if (owner_of(name) == event.site) adds_site(event.kind) ? machine.revive() : machine.retire();
+  }
 }
 
 void Cluster::keep_old_disks() {

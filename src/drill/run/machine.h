@@ -32,6 +32,8 @@ class Machine {
   void resume();
   /// While another process has its name, a router may bow out, and then stays down.
   void add_rivals(int count) { rivals_ += count; }
+  /// It is being removed from the show, so it may end, and then stays down.
+  void retire() { add_rivals(1); }
   /// Sends SIGHUP as soon as the process is old enough to take it.
   void reload() { stale_ = true; }
 

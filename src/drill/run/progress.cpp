@@ -27,7 +27,7 @@ std::string target_of(const Event& event) {
   }
   if (event.kind == EventKind::kBurst) return fmt::format("of {} switches", event.switches);
   // An event has only one of these.
-  return fmt::format("{}{}{}", fmt::join(event.nodes, " "), fmt::join(event.cameras, " "),
+  return fmt::format("{}{}{}{}", event.site, fmt::join(event.nodes, " "), fmt::join(event.cameras, " "),
                      event.output.empty() ? event.production : event.output);
 }
 

@@ -134,7 +134,7 @@ class Run {
       if (!event.lasts) continue;
       agenda_.emplace(event.at + *event.lasts, [this, &event] {
         cluster_.undo(event);
-        if (event.lasts > 0s) progress_.say(announce(event, true));
+        if (event.lasts > 0s && !event.is_routine) progress_.say(announce(event, true));
       });
     }
   }
@@ -144,7 +144,7 @@ class Run {
     // The judge needs a time by which a killed router had truly stopped sending.
     Incident& incident = terms_.incidents[&event - drill_.events.data()];
     if (incident.kind == EventKind::kKill) incident.done = true_time();
-    progress_.say(announce(event, false));
+    if (!event.is_routine) progress_.say(announce(event, false));
   }
 
   void play(Meter& meter) {
@@ -219,6 +219,10 @@ class Run {
     }
     more_["torn_lines"] = torn_lines;
     outcome_.verdict = judge(*show_, terms_, record_);
+    Costs costs{more_["wan_bytes"], more_["needed_bytes"]};
+    for (const auto& role : more_["cores"].items())
+      costs.cores += role.key() == "emulator" ? 0 : role.value().get<double>();
+    judge_costs(drill_.expect, costs, outcome_.verdict);
     // All that they say of a drill that passed is in frames.csv, and an hour of them is gigabytes.
     if (outcome_.passed()) std::filesystem::remove_all(folder_.records());
     write_record(folder_.top(), *show_, terms_, record_, outcome_, more_);

@@ -152,6 +152,9 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
     drill::Terms with_slips = terms;
     std::ranges::copy(cluster.slips(), std::back_inserter(with_slips.incidents));
     judge_part(*show, std::move(with_slips), part, record, *operators, outcome);
+    drill::Costs costs{outcome.media_bytes, outcome.needed_bytes};
+    for (const auto& [role, cores] : outcome.cores) costs.cores += cores;
+    drill::judge_costs(drill.expect, costs, outcome.verdict);
     outcome.mishaps = cluster.exits;
     outcome.mishaps.insert(outcome.mishaps.end(), operators->mishaps.begin(), operators->mishaps.end());
     outcome.longest_rejoin = cluster.longest_rejoin;
