@@ -35,9 +35,14 @@ The last column names what a later entry has replaced.
 | --- | --- | --- |
 | [twin-gateways](twin-gateways.md) | Two senders of one code, and how they number a free camera alike with no link between them. | Who decides, by [twin-gateways-lead](twin-gateways-lead.md). |
 | [twin-gateways-lead](twin-gateways-lead.md) | One gateway leads each stream, and times it by the quicker arrival. | Its cadence, by [one-table](one-table.md). |
+| [wrong-answers](wrong-answers.md) | The fate of each known issue that lost data or was wrong, outside the agreed show. | |
 | [one-table](one-table.md) | A packet gets one frame or none, at either twin, and what a gateway cannot know. | |
 | [twins-keep-apart](twins-keep-apart.md) | How twins that measure differently send each slice once. | |
 | [twin-receivers](twin-receivers.md) | Who gives two legs their sequence numbers, and when silence is safer than a repeat. | When a twin may repeat, by [twin-receivers-proof](twin-receivers-proof.md). |
+| [catalogue](catalogue.md) | Where the show's file is agreed, how it is signed, and how a production adopts it. | |
+| [settings-by-frame](settings-by-frame.md) | Each frame names the settings by which receivers send it. | |
+| [storm-of-changes](storm-of-changes.md) | Making the simulator of changing shows cheap, and what it found. | |
+| [hundred-issues](hundred-issues.md) | Which known issues the agreed show closed, with their tests. | |
 | [twin-receivers-proof](twin-receivers-proof.md) | A twin sends a frame only on proof that the other leg carries the same. | |
 
 | switching | | replaced |
@@ -60,6 +65,7 @@ The last column names what a later entry has replaced.
 | [cross-check](cross-check.md) | Noticing routers that differ, and what is safe with only two. | |
 | [store](store.md) | Why any damaged disk counts as an empty one. | |
 | [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | Copying, by [copying-ends-too-soon](bug-copying-ends-too-soon.md). |
+| [moves](moves.md) | Nodes lay the agreed seats over the show, so a production moves on air and a spare takes a dead seat. | |
 | [numbered-log](numbered-log.md) | The schedule numbers the log's rows, in a volume for each generation, in place of seals, covers and line-ups. | |
 | [true-as-run](true-as-run.md) | Rows for restarts and reloads, cuts that wait beside the schedules, and 1.0.0's rounded rates. | Its parking, by [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md). |
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
@@ -90,6 +96,7 @@ The last column names what a later entry has replaced.
 | time, links and set-up | | replaced |
 | --- | --- | --- |
 | [clock](clock.md) | Three ways to read a path, what it takes to lock, who follows whom, and chrony beside it. | |
+| [a-restart-recalls-its-time](a-restart-recalls-its-time.md) | How a restart behind a queue ends on the right time, and the two cases that no rule can tell apart. | |
 | [links](links.md) | Freshness with no handshake state, and what idle links cost. | |
 | [receiver-keys](receiver-keys.md) | What one stolen receiver could do, and a key for each. | |
 | [a-node-and-its-files](a-node-and-its-files.md) | How a node finds its version and its own settings, and how a show is founded. It replaced [last-good-file](last-good-file.md). | |
@@ -113,6 +120,7 @@ The last column names what a later entry has replaced.
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
 | [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
 | [nmos-one-owner](nmos-one-owner.md) | Why the later request owns an address, and what receivers that cannot hear each other cannot know. | |
+| [hand-off-as-a-sidecar](hand-off-as-a-sidecar.md) | Why the hand-off has its own RTP and SRT, and ffmpeg only encodes. TR-07, and how a node keeps a process running. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |
@@ -150,6 +158,8 @@ The last column names what a later entry has replaced.
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
+| [slewed-clocks](slewed-clocks.md) | Show time runs on the raw crystal, and what that breaks. | |
+| [real-networks](real-networks.md) | Port forwarding, carriers, floating addresses, tunnels, and mismatches with specifications. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |
 
@@ -393,6 +403,7 @@ The last column names what a later entry has replaced.
 | [up-hangs-on-a-refusal](bug-up-hangs-on-a-refusal.md) | A refused reload hung `up` on a hung disk. |
 | [up-starts-a-refused-files-nodes](bug-up-starts-a-refused-files-nodes.md) | After a power cut, `up` started the nodes of a refused file. |
 | [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
+| [slow-router-three-causes](bug-slow-router-three-causes.md) | A slow router cost a frame or two, in three ways. |
 | [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
 | [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |

@@ -12,12 +12,14 @@
 #include "io/queued_log.h"
 #include "io/record_folder.h"
 #include "io/store.h"
+#include "node/versions.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
 #include "rtp/egress.h"
 #include "rtp/ingest.h"
 #include "rtp/stills.h"
+#include "sidecar/supervisor.h"
 #include "tally/sender.h"
 #include "venue/venue.h"
 
@@ -90,6 +92,8 @@ Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& ope
     return run_idle(show, *process);
   }
   router.emplace(process->setup(*store), *store);
+  if (const auto& guard = show.upgrade_guard())
+    router->versions().object_to_founding = std::bind_front(&UpgradeGuard::objection_to, *guard);
   router->set_stills({.are_to_come = true});
   process->prepare = [&](const Show& next) {
     if (next.version == 0) return;  // It has no stills, and makes no output.
@@ -114,8 +118,12 @@ Step run_receiver(NodeShow& show, const Platform& /*platform*/, const OpenProces
   Receiver receiver(process->setup(show.records()));
   rtp::Egress egress(process->service_setup());
   receiver.connect(egress);
+  process->prepare = [&](const Show& next) {
+    receiver.set_slates(rtp::make_slates(next, process->config().id));
+  };
   Historian historian(receiver, show.follows_crash(), show.home().folder());
-  return process->run(receiver, &historian, {&egress});
+  sidecar::Supervisor supervisor(process->service_setup());
+  return process->run(receiver, &historian, {&egress, &supervisor});
 }
 
 Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open) {

@@ -39,9 +39,10 @@ GrainPtr make_grain(const std::shared_ptr<SymbolPool>& pool, std::uint32_t versi
 
 /// An output frame: a symbol that lists the layers' sizes and holds those that fit beside the list, then the
 /// others' own symbols, uncopied. Every replica makes the same bytes and the same version from the same
-/// layers.
+/// layers. `settings` are those by which it is to be sent on (show/packet_settings.h).
 GrainPtr join_layers(const std::vector<GrainPtr>& layers, std::uint32_t salt, bool leased = false,
-                     bool varies = false);
+                     bool varies = false, std::uint32_t settings = 0);
+std::uint32_t settings_named_by(const Grain& joined);
 /// Names the sources of an output's frame, and those of the frame before, from which its sound may fade.
 std::uint32_t salt_of(std::span<const Id> sources, std::span<const Id> before);
 /// Whether a joined frame was sent ahead of its tick, so that only a lease can say if it may be played.
@@ -50,8 +51,11 @@ constexpr bool is_leased(std::uint32_t version) { return version % 2 == 1; }
 bool is_leased_with(const Grain& joined, std::uint32_t salt);
 /// Whether the other replica may have made it from other layers, as from its own file of a still.
 constexpr bool may_vary(std::uint32_t version) { return (version & 2U) != 0; }
+/// Whether a frame of data with that many bytes may lack a packet that its gateway's twin has. Payloads are
+/// whole words, so one more byte says so.
+constexpr bool is_partial_data(std::size_t bytes) { return bytes % 2 == 1; }
 /// Names its layers, however they were sent. Never 0, and greater for more layers: a sound with the one that
-/// it fades from beats one without.
+/// it fades from beats one without. Whole data likewise beats partial data.
 std::uint32_t content_of(const Grain& joined);
 /// Of two copies of a frame, the one that every receiver plays. Either may be null.
 GrainPtr preferred(GrainPtr one, GrainPtr other);

@@ -1,6 +1,7 @@
 // What reports have shown of the paths by which a node sends media to each site. For the control thread.
 #pragma once
 
+#include "media/blocked_paths.h"
 #include "media/joint_trouble.h"
 #include "media/receiver_report.h"
 
@@ -74,6 +75,7 @@ class PathMonitor {
   TrafficNews& sent_;
   RecentStandstills standstills_;
   std::map<Id, std::map<Id, Peer>> sites_;
+  BlockedPaths blocked_{node_};
 };
 
 }  // namespace framelock

@@ -14,7 +14,7 @@ class Applier {
   /// asking of productions.
   static constexpr Duration kPatience = 15s;
 
-  Applier(Node& node, MonoTime now, const Digest& digest, ShowFile file, Done done);
+  Applier(Node& node, MonoTime now, FileListing file, Parts parts, Done done);
 
   void hear(MonoTime now, Id router, const ApplyReply& reply);
   void hear(MonoTime now, Id router, const AdoptionReply& reply);
@@ -22,10 +22,12 @@ class Applier {
   std::optional<MonoTime> poll(MonoTime now);
 
  private:
+  void settle(MonoTime now, const ApplyAnswer& answer);
   std::optional<MonoTime> ask_catalogue(MonoTime now);
   std::optional<MonoTime> ask_for_frames(MonoTime now);
 
   Node& node_;
+  bool is_off_air_;
   Parts held_;
   ApplyRequest request_;
   Done done_;

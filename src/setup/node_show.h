@@ -5,6 +5,7 @@
 #include "node/status.h"
 #include "setup/home.h"
 #include "setup/own_file.h"
+#include "setup/upgrade.h"
 #include "setup/wish.h"
 
 namespace framelock {
@@ -41,6 +42,8 @@ class NodeShow {
   Step meet(Records& store);
   /// The show of that store, if it is not this one.
   std::optional<ShowId> other_show() const { return other_show_; }
+  /// Only a router that started with no version has one.
+  const std::optional<UpgradeGuard>& upgrade_guard() const { return upgrade_guard_; }
 
   void note_started();
   /// A person has stopped the node.
@@ -50,6 +53,10 @@ class NodeShow {
   Step take(Version version);
   /// Someone has asked for a reload.
   Step reread();
+  /// A supervisor's order has found the catalogue waiting, while the node had that version.
+  void order_catalogue(std::uint64_t version);
+  /// Whether it is applying an edit that was made while the show was stopped.
+  bool is_edit_pending() const { return wish_.kind() == Wish::Kind::kStartOffAir && file_.is_edited(); }
 
   /// A file that the node should now ask the catalogue for, if there is one. `now` is as for `check_reload`.
   std::optional<ShowFile> next_request(std::optional<ShowTime> now);
@@ -63,7 +70,6 @@ class NodeShow {
   ShowPtr with_store_resolved(ShowPtr show);
   Step use(ShowPtr next);
   bool have_all_routers_stopped() const;
-  void judge_file_after_crash();
 
   NameService names_;
   std::string given_name_;
@@ -79,6 +85,7 @@ class NodeShow {
   bool has_started_ = false;
   bool is_marked_stopped_ = false;
   std::optional<ShowId> other_show_;
+  std::optional<UpgradeGuard> upgrade_guard_;
   Descriptor use_of_home_;
   Wish wish_;
 };

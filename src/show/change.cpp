@@ -10,12 +10,14 @@ namespace framelock {
 
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
                       const ChangeOptions& options, const NameService& names) {
-  if (key.id != in_force.show || key.key.public_key() != in_force.file.show_key) {
+  if (key.id != in_force.show) {
     throw InputError(fmt::format("the key here is that of show {}, and this is show {}", to_string(key.id),
                                  to_string(in_force.show)));
   }
   ShowFile before = in_force.file;
+  before.show_key = key.key.public_key();
   if (options.is_off_air) before.pins.workers.clear();
+  before.pins.catalogue = options.catalogue.value_or(before.pins.catalogue);
   Version next{.show = in_force.show, .number = in_force.number + 1, .file = pack_show(file, &before, names)};
   const ShowPtr from = read_show(in_force, {file});
   const ShowPtr to = read_show(next, {file});
@@ -31,9 +33,17 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
 
   next.file.approval = {.follows = in_force.number, .is_off_air = options.is_off_air, .by = options.by};
   next.file.approval.orders_catalogue = options.orders_catalogue;
+  next.file.approval.is_forced = options.force;
   if (!options.force) next.file.approval.asked = productions_to_ask(*from, *to);
   sign(next.file, key.id, key.key);
   return {std::move(next.file), from, to};
+}
+
+ShowFile prepare_order(const Version& in_force, const ShowKey& key, const std::string& by) {
+  ShowFile file = in_force.file;
+  file.approval = {.follows = in_force.number, .by = by, .orders_catalogue = true};
+  sign(file, key.id, key.key);
+  return file;
 }
 
 std::optional<std::string> why_restart(const Show& from, const NodeConfig& node, const Show& to) {
@@ -45,7 +55,7 @@ std::optional<std::string> why_restart(const Show& from, const NodeConfig& node,
     return fmt::format("{} must be restarted to change the show's name, rate or network", node.name);
   if (next != nullptr && (next->role != node.role || next->workers != node.workers))
     return fmt::format("{} must be restarted to change its role or workers", node.name);
-  return restart_cause(from, node, to);
+  return restart_cause(node, to);
 }
 
 }  // namespace framelock

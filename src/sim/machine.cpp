@@ -2,6 +2,7 @@
 
 #include "drill/record/recorder.h"
 #include "io/socket_port.h"
+#include "node/time_note.h"
 #include "sim/world.h"
 
 namespace framelock::sim {
@@ -39,7 +40,7 @@ Machine::Machine(World& world, NodeConfig config, std::uint64_t seed)
 }
 
 NodeSetup Machine::setup(ShowPtr show) {
-  if (records == nullptr && config_.role == Role::kRouter) show = numbered(*show, reloads_ + 1);
+  if (records == nullptr) show = numbered(*show, reloads_ + 1);
   return {std::move(show),
           config_.id,
           *Bundle{}.derive(config_.key()),
@@ -58,6 +59,7 @@ void Machine::run(std::unique_ptr<Node> node) {
 
 void Machine::kill() {
   node_.reset();
+  no_disk_.put(TimeNote::kRecord, std::nullopt, {});
   for (Thread& thread : threads_) {
     thread.waiting.clear();
     thread.waiting_bytes = 0;
@@ -80,6 +82,8 @@ std::unique_ptr<Observer> Machine::make_observer(WorkerKit& kit) {
                on_record, [this] { return world_.now(); }, [this] { return now(); },
                [this](Id camera) { return cameras_off.contains(camera) || free_cameras.contains(camera); }});
 }
+
+void Machine::slew_clock(Duration by, double ppm) { clock_.slew(world_.now(), by, ppm); }
 
 void Machine::set_drift(double ppm) {
   clock_.set_drift(world_.now(), ppm);

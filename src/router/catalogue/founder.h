@@ -21,8 +21,8 @@ class CatalogueFounder {
 
   Node& node_;
   FileKey fetching_{};
+  FileKey unopposed_{};
   std::shared_ptr<const PartFetch> fetch_;
-  bool is_approved_ = false;
 };
 
 }  // namespace framelock
