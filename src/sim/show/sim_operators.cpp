@@ -152,8 +152,10 @@ void SimOperators::audit_log(Id production, const std::vector<AsRun>& log, Frame
     for (const auto& [output, cameras] : take.changes) {
       if (show_.outputs.at(output).production != production) continue;
       const FrameNumber* frame = lookup(logged, std::pair(CommandId{take.sender, take.sequence}, output));
-      const bool owed = take.result == Result::kAck && take.frame >= from && take.frame <= until &&
-                        std::ranges::count(cluster_.lineup().outputs, show_.name_of(output)) > 0;
+      const bool owed =
+          take.result == Result::kAck && take.frame >= from && take.frame <= until &&
+          !cluster_.lineup().absent_productions.contains(show_.productions.at(production).name) &&
+          std::ranges::count(cluster_.lineup().outputs, show_.name_of(output)) > 0;
       if (frame == nullptr ? owed : take.result != Result::kUnknown && *frame != take.frame) {
         mishaps.push_back(fmt::format("{} was answered {} {}, but the as-run log has it {}", take.id(),
                                       to_string(take.result), take.frame,
