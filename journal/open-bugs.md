@@ -42,7 +42,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
 | No core to spare | `KnownBug.ARoutersDeath*`. Late answers and the start of a burst need a real machine that is full, and have no test |
-| Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
+| Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Routers.KnownBug*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
 | A take as late as the delay, and a late fallback | `ColdCuts.KnownBug*`, `Fallback.KnownBug*` |
 
 | clocks | test |

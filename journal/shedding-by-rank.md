@@ -48,6 +48,7 @@ Fourteen outputs with nothing idle, on two cores, one run each:
 
 ## What is left
 - Routers that suddenly get far too much lose two to four frames on each output before the gateway's shedding reaches them. They could drop idle packets unread, if packets said their rank.
+- At 60 µs a packet, two simulated routers were left 85 and 97% busy and the third behind, so three outputs of nine were shed whole, and three more lost 4 to 8% of their frames. At 52 µs six had repeats too. The test is kept as an expected failure.
 - On shared cores, a worker's own time says nothing of the room that is left. Its wait for a core, from `/proc/self/task/*/schedstat`, would.
 - Full paths and receivers still share the loss among all outputs. A path gives no measure of room but trying, and drills ask for pictures within a second of its return.
 - `every-camera` itself has not been run.
