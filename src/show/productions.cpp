@@ -7,6 +7,7 @@
 #include "show/draft.h"
 #include "show/placement.h"
 #include "show/seats.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -249,6 +250,7 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
     table["venues"].fail(fmt::format("{} has no camera to use", name));
   }
   production.carried = read_carried(draft, production, table["carry"]);
+  read_shuffles(draft, table["shuffle"], production);
 
   for (const NamedEntry& entry :
        read_entries(name, table["outputs"], table["output"], "out", kMaxProductionOutputs)) {
