@@ -54,7 +54,7 @@ The mends were made on those same seeds. With four faults of the camera in each 
 
 ## Fresh seeds
 
-Those 400 seeds had been fitted. Each row here is a build with the mends above it. Rows that say *new* ran seeds that no earlier build had seen. All that failed were traced, and are kept in `TableSearch.HardSeeds`.
+Those 400 seeds had been fitted. Each row here is a build with the mends above it. Rows that say *new* ran seeds that no earlier build had seen. Those that have been mended are kept in `TableSearch.HardSeeds`.
 
 | mends | seeds | failed |
 | --- | --- | --- |
