@@ -93,8 +93,9 @@ std::vector<Id> spares_for(const Show& show, const Production& production, Id de
   std::vector<Id> spares = possible_routers(production);
   std::erase_if(spares, [&](Id router) { return is_among(production.routers, router); });
   const NodeConfig* lost = lookup(show.nodes, dead);
-  const auto elsewhere = std::stable_partition(
-      spares.begin(), spares.end(), [&](Id router) { return lost == nullptr || show.nodes.at(router).site == lost->site; });
+  const auto elsewhere = std::stable_partition(spares.begin(), spares.end(), [&](Id router) {
+    return lost == nullptr || show.nodes.at(router).site == lost->site;
+  });
   if (!production.are_spares_named) spares.erase(elsewhere, spares.end());
   return spares;
 }

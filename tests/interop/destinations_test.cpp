@@ -64,8 +64,16 @@ class LiveDestinations : public testing::Test {
         Grain{.bytes = picture.size(), .symbol_bytes = picture.size(), .symbols = {picture.data()}});
     ++frame_;
     for (rtp::Egress* const egress : receivers)
-      egress->hand_on(
-          {id_of("world/out1"), frame_, false, {grain}, real_platform().now(), essence, 0, {}, {}, settings_});
+      egress->hand_on({id_of("world/out1"),
+                       frame_,
+                       false,
+                       {grain},
+                       real_platform().now(),
+                       essence,
+                       0,
+                       {},
+                       {},
+                       settings_});
     std::this_thread::sleep_for(100ms);
     for (std::size_t device = 0; device < devices_.size(); ++device) {
       const auto note = [&](const Batch& batch, Duration /*age*/) {
