@@ -38,7 +38,10 @@ All in the whole-show simulator, with hubs 40 ms apart. Moves within a hub, spar
 The first guess at the second fault was that the leaver goes without sending its last votes. A trace of each commit showed waits of zero instead. Its mutant was no longer caught by 16 seeds once other work had
 shifted their timing, so `Budget.ANewRouterInASeat*` holds that rule.
 
+In 2,000 storms of changes, which drew 2,449 moves and ended with 79 spares in seats, no promise was broken.
+
 On real processes, in one run each: a move to three other routers gave 1,203 pictures and no repeat. Two routers killed 45 s apart, beside one spare, gave 2,455 and none.
+A move to another hub and back, with the window gliding each way, gave 1,506 and none.
 
 ## The log after an order
 

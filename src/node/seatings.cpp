@@ -107,14 +107,17 @@ void Seatings::poll(MonoTime now) {
     node_.send(now, peer, Topic::kSeatingsRequest, SeatingsRequest{}, Haste::kPrompt);
 }
 
-std::vector<std::string> seats_lost_by(const Pins& pins, const Approval& approval, const Show& running) {
+std::vector<std::string> Seatings::lost_by(const Pins& pins, const Approval& approval) const {
+  const Show& running = node_.show();
   std::vector<std::string> losses;
   const auto check = [&](const Production& schedule) {
     std::vector<Id> removed;
     // The pins name every node.
     std::ranges::copy_if(schedule.routers, std::back_inserter(removed),
                          [&](Id router) { return !pins.workers.contains(router); });
-    if (removed.size() < 2) return;
+    const auto has_gone = [&](Id router) { return router != Id{} && !running.nodes.contains(router); };
+    if (removed.empty() || std::ssize(removed) + std::ranges::count_if(of(schedule.id).routers, has_gone) < 2)
+      return;
     losses.push_back(
         fmt::format("{} is held by {}; give it other routers, and remove these once it has moved",
                     schedule.name, list_names(running, removed)));

@@ -31,6 +31,10 @@ class Seatings {
   /// For probes. Two nodes that know the same have the same.
   std::uint32_t digest() const { return digest_; }
 
+  /// A sentence for each schedule that a file with these pins would leave with fewer than two of its seats'
+  /// routers.
+  std::vector<std::string> lost_by(const Pins& pins, const Approval& approval) const;
+
   /// Whether it has had all that that router knows.
   bool has_news_of(MonoTime now, Id router) const;
   /// The era of that schedule that a receiver has said it plays. Nothing is learnt from a receiver.
@@ -60,9 +64,5 @@ class Seatings {
   std::map<Id, Source> sources_;
   std::set<Id> to_ask_;
 };
-
-/// A sentence for each schedule that a file would leave with fewer than two of its seats' routers. `running`
-/// has the seats.
-std::vector<std::string> seats_lost_by(const Pins& pins, const Approval& approval, const Show& running);
 
 }  // namespace framelock

@@ -334,13 +334,26 @@ TEST_F(Moves, OutlastAPowerCutAfterWhichOnlyTwoOfTheNewRoutersStart) {
 TEST_F(Moves, AreRefusedIfTheFileAlsoRemovesTwoOfTheRoutersThatHaveSeats) {
   ShowFile file = studio.cluster.engineer().approve(*studio.desk().version(), on(kOthers), Insistence::kAsk);
   file.pins.workers.erase(id_of("a/r1"));
-  EXPECT_THAT(seats_lost_by(file.pins, file.approval, studio.desk().show()), IsEmpty());
+  EXPECT_THAT(studio.desk().seatings().lost_by(file.pins, file.approval), IsEmpty());
   file.pins.workers.erase(id_of("a/r3"));
   studio.cluster.engineer().sign(file);
   auto answer = std::make_shared<std::optional<ApplyAnswer>>();
   studio.desk().apply(file, [answer](const ApplyAnswer& given) { *answer = given; });
   EXPECT_THAT(await(studio, answer).objections,
               ElementsAre(HasSubstr("home is held by a/r1 and a/r3"), HasSubstr("catalogue is held by")));
+}
+
+TEST_F(Moves, AreRefusedIfTheFileRemovesARouterWhileTheLastToGoStillHasItsSeat) {
+  Seatings& known = studio.desk().seatings();
+  Seating seating = known.of(kHome);
+  ++seating.since;
+  seating.routers[0] = id_of("a/gone");
+  known.learn(kHome, seating);
+  studio.world.run_for(100ms);
+  Pins pins = studio.desk().version()->file.pins;
+  EXPECT_THAT(known.lost_by(pins, {}), IsEmpty());
+  pins.workers.erase(id_of("a/r2"));
+  EXPECT_THAT(known.lost_by(pins, {}), ElementsAre(HasSubstr("home is held by a/r2")));
 }
 
 /// A fault comes this long after the move's first, second or third claim has been committed.
