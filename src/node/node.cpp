@@ -226,7 +226,8 @@ void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
         done = std::move(done)](MonoTime now) {
     if (begins_catalogue(listing.approval)) {
       parts_->founding_calls.emplace_back(*this, now, pins.catalogue, listing, held, done);
-    } else if (auto losses = seats_lost_by(pins, listing.approval, show()); !losses.empty()) {
+    } else if (auto losses = seats_lost_by(pins, listing.approval, show());
+               !losses.empty() && is_approved(listing, show().id, show_key())) {
       done({ApplyResult::kRefused, show().version, std::move(losses)});
     } else {
       parts_->appliers.emplace_back(*this, now, listing, held, done);

@@ -85,6 +85,11 @@ bool Usher::may_start(MonoTime now) const {
   return now >= began_ + kWaitForNews || std::ranges::all_of(node_.show().nodes, has_had_its_say);
 }
 
+bool Usher::is_outdated(MonoTime now) const {
+  return now > began_ + kStrandedAfter && !is_running(now) &&
+         is_played_from_later_era(node_, *production_, member_.papers().era);
+}
+
 void Usher::on_answer(MonoTime now, Id from, SeatAnswer answer) {
   candidates_[from].answered = now;
   candidates_[from].answer = std::move(answer);

@@ -43,6 +43,9 @@ class Usher {
   bool is_stranded(MonoTime now) const;
   /// Those of the seats' routers.
   std::vector<Id> out_of_reach(MonoTime now) const;
+  /// The receivers have played a later era than its disk has, and no router runs that. Only an order can
+  /// help.
+  bool is_outdated(MonoTime now) const;
 
  private:
   /// A router that may be given a seat.

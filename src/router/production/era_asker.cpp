@@ -49,6 +49,7 @@ void EraAsker::order(MonoTime now) {
 bool EraAsker::needs_order(MonoTime now) const {
   if (usher_.is_stranded(now)) return true;
   if (!usher_.is_seated()) return false;  // The routers that have the schedule can tell.
+  if (usher_.is_outdated(now)) return true;
   const bool has_run = member_.ledger().generation.era >= first_era(node_.show().productions.at(id_).added);
   return member_.needs_order() && (has_run || now >= doubted_since_ + kDoubtSettles);
 }
