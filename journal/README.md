@@ -26,6 +26,7 @@ The last column names what a later entry has replaced.
 | [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
 | [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
 | [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
+| [shedding-by-rank](shedding-by-rank.md) | A machine that is behind gives up whole flows, in one order that all nodes share. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
@@ -115,6 +116,7 @@ The last column names what a later entry has replaced.
 | [sound](sound.md) | Levels that follow outside the schedule, a fade with no memory, and what small flows cost. | |
 | [riding-sound](riding-sound.md) | A sound that rides in its picture's batches: what that saves, and what it costs on a full path. | |
 | [free-running-sound](free-running-sound.md) | Resampling so that twin gateways make the same bytes. | Who lays the course, by [twin-gateways-lead](twin-gateways-lead.md). |
+| [shuffles](shuffles.md) | Why a shuffle is a named source, is picked at the receiver, and fades by channel. | |
 | [odd-sound](odd-sound.md) | A change of sample rate, coded sound in PCM, and lone cues. | |
 | [real-equipment](real-equipment.md) | Stamps of playout, an early leg's return, wobbling timestamps, and pauses. | |
 | [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
@@ -158,6 +160,7 @@ The last column names what a later entry has replaced.
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [slewed-clocks](slewed-clocks.md) | Show time runs on the raw crystal, and what that breaks. | |
+| [host-names](host-names.md) | Each node follows DNS by itself, and never away from a peer that answers. | |
 | [real-networks](real-networks.md) | Port forwarding, carriers, floating addresses, tunnels, and mismatches with specifications. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |

@@ -23,6 +23,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
+| A twin loses all between two small jumps | `TableSearch.KnownBug*` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
@@ -42,7 +43,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A NAT that moves every port | `BackToTheVenue.KnownBug*` |
 | A receiver that is held up | `Output.KnownBug*` |
 | No core to spare | `KnownBug.ARoutersDeath*`. Late answers and the start of a burst need a real machine that is full, and have no test |
-| Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
+| Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Routers.KnownBug*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
 | A take as late as the delay, and a late fallback | `ColdCuts.KnownBug*`, `Fallback.KnownBug*` |
 
 | clocks | test |
@@ -57,7 +58,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | status and security | test |
 | --- | --- |
-| One silent level | `AirOfSound.KnownBug*` |
 | A second fault is put to the first | `TwoFaults.KnownBug*` |
 | An incident that is dated ahead | None. `OneFault.ThatStoodOnATime*` shows that it stays over |
 | A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |

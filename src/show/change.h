@@ -25,7 +25,7 @@ struct Change {
 
 /// Throws an InputError if the file has a mistake, or may not follow `in_force`.
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
-                      const ChangeOptions& options, const NameService& names = ask_system);
+                      const ChangeOptions& options, const NameService& names = ask_briefly);
 
 /// The file in force, signed as an order for the catalogue to start again.
 ShowFile prepare_order(const Version& in_force, const ShowKey& key, const std::string& by);

@@ -147,7 +147,7 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
   const std::scoped_lock lock(mutex_);
   const ShowTime now = std::max(standing.heard, standing.routers_said);
   first_heard_ = std::min(first_heard_, now);
-  if (!standing_.has_news(now)) in_touch_since_ = now;
+  if (!standing_.has_news(now) || (standing_.is_gone && !standing.is_gone)) in_touch_since_ = now;
   // The twin may have sent what waits here: under editions that this gateway has missed, or under an answer
   // that it forgets as it restarts.
   const bool has_just_gone = standing.is_gone && !standing_.is_gone;
@@ -174,7 +174,10 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
     if (fill != nullptr && fill->flow < flow && fill->essence == Essence::kPicture &&
         stream.essence == Essence::kPicture && stream.picture == Id{} && !(fill->latest && stream.latest))
       stream.picture = fill->flow;
-    const auto& change = report->table.change;
+    auto change = report->table.change;
+    // Before its restart, this gateway may have used any timestamp.
+    if (change && change->asked < first_heard_)
+      change->segment.from = std::max(change->segment.from, TickScale::ticks_at(first_heard_));
     stream.may_have_answered =
         change && change->asked < first_heard_ && standing.twin_said < first_heard_ + kTimeToStop;
     if (stream.may_have_answered) continue;

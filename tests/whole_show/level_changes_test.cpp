@@ -76,6 +76,20 @@ TEST_F(Levels, ANewSoundBeginsOnTheFrameThatTheApplyNamesHoweverLateAReplicaHasI
   }
 }
 
+TEST_F(Levels, OneThatIsAboutToStopFollowingStillFollowsACut) {
+  change_to({kFollows});
+  studio.press(Preview{to(4)});
+  studio.world.run_for(1s);
+  // The routers have the version, and wait for the gateway of its new camera.
+  machine_of(studio, "v1").node()->set_on_version([](const VersionPtr& /*version*/) {});
+  begin_apply(studio, with_camera(with({stands_on(2)}), 5), Insistence::kForce);
+  studio.world.run_for(2s);
+  const FrameNumber first = studio.leaving_in(0s);
+  const FrameNumber cut = studio.press(Take{to(4)}).frame;
+  studio.world.run_for(500ms);
+  EXPECT_THAT(heard(first), ElementsAre(testing::Key(first), testing::Pair(cut, id_of("v1/cam4/sound"))));
+}
+
 TEST_F(Levels, AReplicaThatLacksTheVersionSendsNothingFromItsFrame) {
   const Id replica = studio.show->outputs.at(kOutput).replicas[0];
   studio.cluster.machine(replica).node()->set_on_version([](const VersionPtr& /*version*/) {});
@@ -101,6 +115,23 @@ TEST_F(Levels, OneThatIsBrokenAwayCannotMoveChangeOrGoOnAirOrOff) {
   EXPECT_EQ(change_to({stands_on(2), stands_on(4), kFollows}).result, ApplyResult::kApplied);
   restart(studio);
   EXPECT_THAT(on_air(), ElementsAre(id_of("v1/cam1"), kVoice, kFollow, kFollow));
+}
+
+TEST_F(Levels, AShuffleThatIsOnAirCanChangeButNotGoOrCeaseToFit) {
+  const auto change_shuffle = [&](std::string_view channels) {
+    const std::string shuffle = fmt::format(R"(shuffle = {{ name = "mono", channels = [{}] }})", channels);
+    return apply_text(
+        studio, replaced(with({stands_on(2), kFollows}), R"(name = "home")", "name = \"home\"\n" + shuffle),
+        Insistence::kAsk);
+  };
+  ASSERT_EQ(change_shuffle("1, 1").result, ApplyResult::kApplied);
+  ASSERT_EQ(studio.press(Take{{{kOutput, {kNotNamed, id_of("home/mono")}}}}).result, Result::kAck);
+  EXPECT_EQ(change_shuffle("2, 2").result, ApplyResult::kApplied);
+  EXPECT_THAT(change_shuffle("1").objections, ElementsAre(HasSubstr("home/mono is on air on home/out1")));
+  EXPECT_THAT(change_to({stands_on(2), kFollows}).objections,
+              ElementsAre(HasSubstr("cannot be removed yet")));
+  restart(studio);
+  EXPECT_THAT(on_air(), ElementsAre(id_of("v1/cam1"), id_of("home/mono"), kFollow));
 }
 
 TEST_F(Levels, ThatAreForcedToSwapEndTheBreakawayAtEveryRouterWhateverItMissed) {

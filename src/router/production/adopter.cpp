@@ -33,7 +33,8 @@ bool list_outputs(const Show& show, const Production& production, const Schedule
 
 bool knows(const Show& show, Id output, const Sources& sources) {
   return show.outputs.contains(output) && std::ranges::all_of(named_sources(sources), [&](Id source) {
-           return show.flows.contains(source) || show.stills.contains(source);
+           return show.flows.contains(source) || show.stills.contains(source) ||
+                  show.shuffles.contains(source);
          });
 }
 

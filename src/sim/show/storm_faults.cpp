@@ -72,8 +72,11 @@ void StormFaults::open_with(Plot plot) {
   if (plot == Plot::kSilentHub) cut_off(id_of("a"), stage_.between(6s, kLongestFault));
   if (plot != Plot::kUnsavedVersion) return;
   const Duration lasts = stage_.between(1s, 3s);
-  stage_.world.after(lasts, [this] { cut_power(stage_.pick(stage_.routers), 1s); });
-  for (const Id router : stage_.routers) fill_disk(router, lasts);
+  // The file may be on their disks by then, and its version not.
+  stage_.world.after(stage_.between(100ms, 300ms), [this, lasts] {
+    stage_.world.after(lasts, [this] { cut_power(stage_.pick(stage_.routers), 1s); });
+    for (const Id router : stage_.routers) fill_disk(router, lasts);
+  });
   engineer_.change(true);
 }
 
@@ -113,6 +116,13 @@ void StormFaults::spoil_disks(Id router, Duration lasts) {
   const Id spoilt = stage_.pick(stage_.routers);
   stage_.chance.happens(0.5) ? cut_power(router, lasts) : stop_for(spoilt, stage_.between(0s, lasts));
   spoil_disk(spoilt, static_cast<BadDisk>(stage_.chance.below(5)), lasts);
+}
+
+void StormFaults::begin_long_death() {
+  const std::optional<Id> router = engineer_.moves().draw_long_death();
+  if (!router) return;
+  say("routers killed for long", *router, StormMoves::kLongDeath);
+  stop_for(*router, StormMoves::kLongDeath);
 }
 
 void StormFaults::break_something() {
