@@ -30,6 +30,8 @@ Both builds ran at once, on cores of their own, with a new seed for each pair.
 | cores of nodes | 1.92, 1.89, 1.82 | 1.52, 1.52, 1.51 |
 
 Check 7 must fail, since carried cameras are shed. A quarter of the two cores is left unused, which is the price of not probing to the edge. These runs came before the last three mends below.
+With those mends, the same seeds on a busier machine gave 2, 0 and 0 repeats, against 1,106, 159 and 175. Stalls excused 5, 12 and 8 more. All three failed checks 4 and 7, and the first 5 and 6 too.
+Without the stall watch, three runs of earlier builds had 7, 0 and 0 repeats, and in at least two of them the receiver skipped a few frames.
 
 Fourteen outputs with nothing idle, on two cores, one run each:
 
