@@ -77,7 +77,9 @@ A burst of 4,000 takes wrote 526 bytes for each, where a test allows under 500.
 had 6,595 takes, 4,791 answers that were given as whole and 1,140 in doubt, with no fault. With seats, 10 seeds had none. It found no fault in the design, only a crash
 in a status that was asked for before the first show.
 
-It catches ten mutants: nine on the first seed, and rows that wait only in memory on the 13th. Two more were not caught in the minutes that they had, and are left to
+Once a cut was its own row, 64 fresh seeds had 11,152 takes, 8,198 answers that were given as whole and 1,851 in doubt, with no fault. `log-forgets-cuts-uncounted` is that rule's mutant.
+
+It catches ten other mutants: nine on the first seed, and rows that wait only in memory on the 13th. Two more were not caught in the minutes that they had, and are left to
 scripted tests. One prefers the row that says off air, which the checker must excuse, since it lies in a restart's unsure span. The other takes no rows from an earlier
 generation's state, which matters only if a tick is saved and its row is not.
 

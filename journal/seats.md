@@ -52,6 +52,8 @@ A survivor now leaves only for a start that can be made: its partner holds a tic
 
 None of these lost an answer or split a slot. All six stopped progress.
 
+After the last, 24,000 storms, 8,000 moves, 2,560 stories, 960 matches and 320 odd matches passed, with about a million answers. Their seeds were from 1,000,000 on, and include that one.
+
 ## Rules that no search catches
 
 Two rules have a unit test in `seats_test.cpp` and no mutant. 300 runs of `moves` and over 1,000 storms passed without each.
