@@ -1,0 +1,90 @@
+# Tests that were replaced
+
+A fault test's limits, timing, workload and seed may not change. A wrong test may be replaced only by one as strict, and someone who did not
+write the change must check that. This is that check, from the release d0140889 to 006885ba.
+
+It was done by reading, and nothing was run. It covers the difference of every changed file in `tests`, `src/drill/judge` and `src/sim/schedule`.
+No drill of the release was edited. Where a row says **by name**, only the names of the old and new tests were matched, which is weaker evidence.
+
+## Weaker
+
+Worst first. Rows 1 to 8 are fault tests that were eased, or that fall short of the new promise.
+
+| | test | how it is weaker | what makes it strict again |
+| --- | --- | --- | --- |
+| 1 | `TwinGateways.*` on `FreeCameraShow` | The workload was eased twice. In all of them, g2 is unplugged until g1 has numbered a picture. Four also start the camera 3 s later: `RepeatOneFrameForEachSlip*`, `FollowAPause*`, `TheSecondStandsBy*` and `KnownBugATakeover*`. So both twins no longer start beside a running camera. When they did, g2 led, `FollowAPause*` had a repeat 4 to 5 s after a 30 ms pause, and `RepeatOneFrame*` had 2 slips for 3. Neither was traced. The manual says that the first gateway leads a new stream | Delete `ShowLedByTheFirst`, `camera_starts` and the unplugging, and go back to `run_for(4s)`. Then make g1 lead. If either may lead, say so in the manual, kill whichever leads, run both ways under the old limits, and trace those two failures |
+| 2 | `TwinGateways.TheSecondStandsByIfTheyGetDifferentStreams`, with no usable timestamps | Repeats are allowed for 2 s after the kill, where it was 0.5 s: 75 frames more. The product waits so that no cue airs twice, and the changelog says so. But this camera has no cues, and the manual's table still says "at once" | Go back to `run_for(1500ms)`. Make only data wait, or take over at once when routers say that the lead has gone. If the wait cannot be helped, keep the 0.5 s case as a known bug beside this one, and correct the table |
+| 3 | Every live drill, through `judge/answers.cpp` | `max_cut_ms` and an answer's 200 ms are now judged after taking off stalls, and for answers slow syncs too. A stall of any one core counts, whether or not the take ran there. Stalls count even without real-time priority, when the show's own load passes for one. The sync probe shares the routers' disk, so routers that write too much excuse themselves. Nothing bounds `stalled_switches` | Judge the plain times, and only print the stalls beside a failure. `SimulatedDrill.*` keeps the plain limits, but has no real threads or disks |
+| 4 | `LivePictures`, `LiveLipSync`, `LiveTwinGateways`, `LiveNamespaces` | They allowed no lost frame. Now a stall of 5 ms on any core excuses every frame that it touches in two windows, of one period and of one and a half (half in `LiveNamespaces`). The judge would give one frame. There is no total, and it applies at the moment of a kill too. `LiveLipSync` takes any older locked picture for a repeat, without comparing it with the last | Keep the old assertions, and report a run that needed an excuse as skipped, never as passed. At the least, use the judge's `Allowance`, excuse nothing near a planted fault, and require a repeat to equal the picture before |
+| 5 | `schedule_sim storm`: disks that are put back | Every proposal of two routers that names a disk put back in place is dropped (`is_misled`), and in `converse` its sender is restarted. The design gives up much less: only a snapshot from within about 10 s of its partner's dropping out. So the harness does vouching's work, and this storm cannot find a hole in it. Six stories and `Starts.*` cover fixed cases | Deliver those proposals. Call `forgive_losses` only if the partner had dropped out and heard nothing since, the snapshot is within `kVouchingAllowance` of that, and the third is unheard |
+| 6 | `PastProduction.IsNotVouchedForByTheFirstRouterToDropIt` | It waits 3 s before it requires doubt of a log that lacks an acknowledged cut. The release doubted at once. Both manuals allow 2 s | Delete the wait, or make it exactly the 2 s that are promised |
+| 7 | `LiveUp.ReloadsOnAHungDisk*` and `TakesAReloadAfterItHasRefusedOneOnAHungDisk` | Neither successor has a hung disk. One traces the process, and the other has no fault. `up_starts_no_added_node_on_a_hung_disk` needs root, and looks only at the added node | Hang the gateway's save of its version. Require "the new show file is in use" within the old 30 s and 35 s, and that Ctrl-C there is no crash |
+| 8 | `MovedProduction.ThatWentBackOnTheSameDay*`, and `SpareDisk.ARehearsalsCutsStayOut*` | The first ends by killing the old routers, where it restarted the new ones and the desks. So it no longer shows that the copy lasts. The others no longer cut the power of the router on the rehearsal's disk | End with `restart_on(moved, false)`, or a restart of the new routers and desks that keeps their schedules. Restart all three in `*AtAColdStart`, the third in its other show |
+| 9 | The schedule's mutants | `no-lock` and `own-first-tick` went, though a store still has a lock and founders still agree on a first tick. `a-copy-keeps-its-ticket` was dropped with no result, and the storm drops a copy's ticket itself. The search went from 60 matches to 150, since `hasty-after-lead-rises` is first caught at 63 | Port the two, and add the third with a directed test. Give `hasty-after-lead-rises` a story, and go back to 60 |
+| 10 | `CameraRemoval.CoversAFormatThatABookedCameraWouldLack` | No successor. No test reaches "their formats cannot differ yet" | Book a camera, apply a file that changes the output's format, and expect that objection |
+| 11 | `ColdStart.AnUpgradeNeedsNoOrderAfterStartsThatWereCutShort` and `TwoDisksOfAnEarlierShowNeedAnOrder` | No successor was found. `FoundingThatAPowerCutInterrupts` uses empty stores, `Migration.MayBeCutShort*` ends before the founding, and `Catalogue.ARouterOnAnotherShowsDisk*` has one foreign disk | Interrupt the founding on migrated ledgers, and expect the old camera with no order. Start one of the show's disks beside two foreign ones, and expect nothing foreign on air |
+| 12 | `TwinNumberer.ASlipIsCalledOffIfTheDelayPasses` | `TwinStream.ADelayThatPasses*` leaves out pictures that come 2 periods early for a while, and does not check the first 49 | Put -2 back, with arrivals that can be early |
+| 13 | `OrderlyStop.*` | It looks only at the first power cut after each confirmation. It looked at all of those after the stop | Check every cut after the last confirmation |
+| 14 | `ParkedRows.FiftyThousand*`, now `WaitingRows.*` | The limit was 50 bytes a row, and is 6 MiB, or 125 a row | Go back to 50 |
+| 15 | `console-fallback`: "routers that were given different files say so" | Its successor expects only that `stills_differ` is absent. The alarm is still in the product, and no test raises it | Give two routers different stills, and expect it |
+| 16 | `StoreFixture.EveryReleasedVersionOpensWhole` | It stops at `kLastReleasedVersion`, so format 5 can be released with no fixture | Write `version-5`, and go back to `kStoreVersion` |
+| 17 | `LiveHandOff.WhiteAndBlackOfRgb*`, now in `ReadByFfmpeg.EveryRawFormat*` | 16 and 235 were exact, and may now be out by 1 | Also check the filter's output exactly, before the encoder |
+| 18 | The `tsan` preset | It leaves out `whole_show` and `schedule_sim`. The simulators have one thread, so little is lost | Take them out of `FRAMELOCK_UNTESTED_FOLDERS` |
+
+Two new tests promise less than they seem to. `LiveNmosNeighbours.TwoThatAreAskedAtOnce*` passes with nothing checked if its first round takes 500 ms, and should skip then.
+`Seeds/CutsInASqueeze` allows lost frames, so it must never replace `Congestion.CutsAtTheStartOfASqueeze*`, which is unchanged.
+
+## As strict
+
+| test | why |
+| --- | --- |
+| `Fallback.KnownBugIsAsQuick*` | It is an expected failure. Its controls and limit are the same, and it searches 60 timings, with the old 15 among them |
+| `OutputRemovalAndALock.*`, `CameraRemoval.AndATake*` | The first is new since the release. Each allows one more reason for a refusal, but requires that exactly one side wins at every lag, and that three outcomes are met. The old test forbade only that both win, at 22 lags against 90 |
+| `SlowRouter.IsTrustedAgain*` | The same drill, moved into a function, with 15 more seeds beside it |
+| The judge's shares, carried frames and windows | With no move there is one stint, and the old rules hold |
+| The schedule's checker | It also requires each generation to hold every earlier answer. The old stories stay, among more. The warm-up is 14 rounds for 8, since tickets are drawn first, and a quarter of storms still have none. Seeds draw other runs than before |
+| `KnownBug*` tests and cases that became ordinary or `--mended` | Each now requires what it failed to get. Three of `DataIn` are given room in the delay, as the design says, and a fourth has none. `expect_failure.py` now fails a crash |
+| `Stamps.OneThatIsAhead*`, `Numberer.*`, the rest of `TwinStream.*` | The same or tighter limits, through the table |
+| `SealedLog.*`, now `KeptLog.*` | The same doubts. A disk is hung where two routers must wait, since they would now start |
+| `Controlling.OverloadedRouters*` | The rule has left the controller. `Machines/Shedding.*` checks it on whole nodes |
+| `stores.test.js`, `LiveNamespaces`' slewed gateway, `LiveNmosNeighbours.AReceiverIsRefused*` | More is checked, or the workload is harder |
+| Fuzzers, `PowerCut.*`, `StoreTest.*`, `AsRunFolderTest.*`, `Secrets.*`, `Versions.*` and the rigs | Ported to new types and formats |
+
+## The promise was replaced
+
+The successor is as strict on the new promise, but for the rows above.
+
+| old | new promise | successor |
+| --- | --- | --- |
+| `HeldUp*`, `StallQueue.*`, `OlderThanItsConnection.*`; the patience in `AfterAnOutage` and `Dates.RetriesKeep*`; the order in `stale-takes`; the independent check's default range | Every command expires, a lower number is overtaken, and patience does not bound the landing | `OlderThanItsPatience`, `InFlight.*`; by name, `Expiry.*` and `Overtaking.*` |
+| `CameraRemoval.*`, `LeavingSources.*`, `OutputRemoval.*`, `changes.test.js`, `tokens.test.js`, `Paths.NodesWithDifferent*`, `Refusals.AReceiverMaySend*` | One agreed version, and refusal by name | The same suites. `HoldsAtARouterThatMissesItByAnyFault` has 12 cases |
+| `Verdict.*` on sound levels; by name, `Breakaway*` and `Outputs.*` | `Adopt` | `Verdict.*`; by name, `Levels.*` and `Adopting.*` |
+| `NewLayers.*` and the rest of `ColdStart.*`; by name, `Custody.*`, `EarlierRouters.*`, `AddedAgain.*`, `RemovedOutput.*`, the store's `Moves.*`, `Upgrade*` and `Backup.*` | Show ids, tickets and eras | `MigratedLedgers.*`, `LiveUpgrade.*`; by name, `Eras*`, `Starts.*`, `Moves*`, `Stores.*` and `OldFolder.*` |
+| By name, `LastGoodFile.*`, `LastShow.*`, `EarlierFile.*` and `LinkedFolder.*` | A node starts on its saved version | By name, `Folder.*`, `NewFolder.*` and `NamedFolder.*` |
+| `Commands.TwoEmptyDisks*`, `ReceiverTime.*`, the orders in `MemberTest.*` | An empty store is no first start | The same tests and time limits, with an era |
+| `MemberTest.AQuietProduction*` | A note is saved each second | Exactly that many saves, of under 150 bytes on average |
+| The storm's foreign disks, and zombies with a whole copy | Links keep out another show, and a copy loses its tickets | `ChangeStorms` draws both kinds of disk. A clone that runs beside its original is no longer survived, by design. `is_challenged` also counts a seat that a zombie has asked for as the one bad disk |
+| 13 mutants of rosters, ceilings, floors and origins | Seats and vouching | 30 new ones |
+| `MoveToNewMachines.*`, the rest of `SpareDisk.*`, `Reload.AReceiverMustRestart*` | Numbered rows, and moves on air | The same suites; by name, `Moves*` |
+| `PictureClock.*`, `TwinNumberer.ASlipStands*`, `DataIn.ASecondTimestampInAFrameGoes*`, `cue_airs_twice_*` | One table, and nothing is moved | `DataIn.WithNoRoom*`; by name, `Table.*` and `TableSearch.*` |
+| `Codec.*`, `FactFile.AChange*` | Tagged fields | `Codec.*`, `FactFile.*`; by name, `Packed.*` |
+| `Silence.OnEveryLevel*`, `console-match` | One silent level is told | The same half second, in more states |
+| `LiveHandOff.GoesOver*` and `EndsAnFfmpeg*`; by name, `HandOff.*` | The hand-off merges both legs itself | `EndsIfItsFfmpegHangs`, the mended case that kills a twin; by name, `Framing.*` |
+
+## The target's drills
+
+`uhd`, `long-haul`, `busy-hosts` and `many-matches` are byte for byte as they were set. This compares `world-saturday` with the target.
+
+| | target | drill | verdict |
+| --- | --- | --- | --- |
+| users | 50 productions, 200 outputs, 150 operators; 1,500 cuts a minute, and 400 in a second | The same, with 2 to 12 outputs each | Matches |
+| sites | 45 venues, 4 hubs, three continents; 2 to 4 paths of 2 to 180 ms | The same | Matches |
+| data | 400 cameras that scan, all carried: 40, 160 and 200 at the three rates. A sound of 16 to 64 channels at each venue | The same, and 120 Gbit/s | Matches |
+| machines | About 130, with twins. Stops of up to 120 ms, and a freeze of 7 s | 90 gateways, 28 routers, 8 receivers and 4 desks. Stops of 10 to 120 ms every 5 s, and the freeze | Matches |
+| change | Something comes, goes or moves every minute | Ten changes in 180 s | Matches. The one production that moves stays in its hub |
+| delay | A period, the second quickest path, its jitter and 18 ms | Exactly that, in all 50 | Matches |
+| press to cut | 200 ms within a continent, 340 across, 100 if warm and local | One limit of 340, though nine switches in ten are in their own hub | **Looser.** It needs a limit for each of the three kinds |
+| bytes | 1.6 on four paths, 2.4 on two | One limit of 1.70. The weighted mean is 1.697, with 2 taken for three paths | **Looser.** Venues on two paths could be far over unseen. It needs a limit for each number of paths |
+| cores | 0.15 for a 300 Mbit/s output | 27. At each production's mean camera rate that comes to 27.4 | Matches, at the full rate |
+| uneven | Sizes and traffic | 2 to 28 cameras, and Zipf 1.1 | Matches |
+| faults | A path, a router, a twin and a hub in turn, once amid a burst | All four, and the router amid the burst | **The hub's failure is mild.** Only the five routers of the smallest hub die, for 3 s. Its receivers and desk live, and all seven of its productions are excused. None has `survive = "hub"`, so nothing must outlive a hub. Give some that, with no excuse |
