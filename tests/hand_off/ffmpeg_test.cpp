@@ -49,6 +49,13 @@ class ReadByFfmpeg : public testing::Test {
     EXPECT_EQ(outcome.output, "");
   }
 
+  /// What the last `encode` gave to its encoder.
+  Buffer before_encoder(const VideoFormat& format) const {
+    const auto words = ffmpeg_command({.layers = {{format}}}, "5M", "far.ts");
+    return output_of(fmt::format("ffmpeg -v error -i in -vf '{}' -frames:v 1 -f rawvideo -",
+                                 *(std::ranges::find(words, "-vf") + 1)));
+  }
+
   Buffer noise(std::size_t size) {
     Buffer bytes(size);
     std::ranges::generate(bytes, std::ref(random_));
@@ -162,11 +169,26 @@ TEST_F(ReadByFfmpeg, EveryRawFormatKeepsItsColourAndItsFields) {
     const Buffer lines = decoded({field_of({1, 1, 1}, {128, 235, 128}), field_of({0, 0, 0}, {128, 16, 128})});
     EXPECT_NEAR(lines.at(0), 235, 1);
     EXPECT_NEAR(lines.at(64), 16, 1);
+    const Buffer filtered = before_encoder(format);
+    EXPECT_EQ(filtered.at(0), 235);
+    EXPECT_EQ(filtered.at(64), 16);
   }
   EXPECT_THAT(probe("-show_entries stream=height,field_order far.ts"), HasSubstr("height=64|field_order=tt"));
 }
 
-TEST_F(ReadByFfmpeg, SoDoesJpegThatIsTooWideForItsRtpHeader) {
+TEST_F(ReadByFfmpeg, WhiteAndBlackOfProgressiveRgbKeepTheirLevels) {
+  for (const auto& [range, black, white] : {std::tuple("", 16, 235), {" full-range", 0, 255}}) {
+    const VideoFormat format = VideoFormat::parse(fmt::format("raw 16x16 rgb 8-bit bt709{}", range));
+    Buffer picture(format.raw_bytes() / 2, black);
+    picture.resize(format.raw_bytes(), white);
+    encode(format, {picture});
+    const Buffer planes = before_encoder(format);
+    EXPECT_EQ(planes.at(0), 16) << range;
+    EXPECT_EQ(planes.at(255), 235) << range;
+  }
+}
+
+TEST_F(ReadByFfmpeg, JpegThatIsTooWideForItsRtpHeaderIsEncoded) {
   const VideoFormat format = VideoFormat::parse("jpeg 2560x144");
   encode(format, {rtp::black_picture(format)});
   EXPECT_THAT(probe("-count_frames -show_entries stream=width,nb_read_frames far.ts"),
