@@ -238,6 +238,40 @@ camera = {{ name = "main", rtp = "{}:5004", format = "jpeg 64x64" }})",
   EXPECT_THAT(names, testing::ElementsAre("air.2.sdp"));
 }
 
+TEST_F(LiveApply, AirsNothingFromTwoDisksOfAnEarlierShowAndAnOrderStartsFromItsOwn) {
+  const auto store_of = [&](const std::string& router) { return folder_of(router) / "stores" / router; };
+  nodes.clear();
+  for (const std::string& router : kRouters) fs::rename(store_of(router), folder_of(router) / "rehearsal");
+  succeed({"apply", "--new", "--yes", file});
+  for (const auto& [role, node] : std::multimap<std::string, std::string>{
+           {"venue", "v1"}, {"router", "h/r1"}, {"router", "h/r2"}, {"router", "h/r3"}, {"desk", "h/desk"}}) {
+    hand_out(node);
+    start(role, node);
+  }
+  ASSERT_TRUE(eventually([&] { return run_framelock({"apply", "--new", file}).status == 0; })) << logs();
+  ASSERT_TRUE(can_take("world/out1", "v1/cam3")) << logs();
+  std::this_thread::sleep_for(2s);  // So that the first router's disk has it too.
+
+  const std::vector<std::string> foreign{"h/r2", "h/r3"};
+  for (const std::string& router : kRouters) nodes.erase(router);
+  for (const std::string& router : foreign) {
+    fs::remove_all(store_of(router));
+    fs::rename(folder_of(router) / "rehearsal", store_of(router));
+  }
+  ASSERT_TRUE(eventually([&] { return output(0)["live"] == false; }));
+  for (const std::string& router : kRouters) start("router", router);
+  EXPECT_FALSE(eventually([&] { return output(0)["live"] == true; }, 10s)) << status();
+  EXPECT_THAT(status(), HasSubstr("other_show"));
+
+  for (const std::string& router : foreign) {
+    succeed({"reset", folder_of(router) / "show.toml"});
+    start("router", router);
+  }
+  ASSERT_TRUE(status_says("start_needs_order")) << status();
+  succeed({"start", "-s", file, "world"});
+  EXPECT_EQ(output(0)["program"], json{"v1/cam3"});
+}
+
 TEST_F(LiveApply, BecomesAnotherShowOnlyAfterAskingAndResettingItsRouters) {
   EXPECT_THAT(
       run_command({"sh", "-c", fmt::format("echo no | '{}' apply --new '{}'", FRAMELOCK_PROGRAM, file)})

@@ -52,6 +52,19 @@ class LiveUp : public testing::Test {
   std::filesystem::path version_file(std::string_view node) const {
     return home_of(node).folder() / "show.version.saved";
   }
+  /// Its saves hang while the result is kept, since nobody else can open a file that this process has leased.
+  /// The kernel ends a lease after 45 s.
+  Descriptor reload_with_gateways_disk_hung() {
+    Descriptor lease(open(version_file("v1").c_str(), O_RDWR | O_CLOEXEC));
+    fcntl(lease.get(), F_SETSIG, SIGURG);  // Which is ignored.
+    EXPECT_EQ(fcntl(lease.get(), F_SETLEASE, F_WRLCK), 0);
+    reload(replaced(read_text_file(show), "outputs = 2", "outputs = 3"));
+    EXPECT_TRUE(eventually(
+        [&] { return log().find("[v1] [info] the new show file is in use") != std::string::npos; }, 30s))
+        << log();
+    EXPECT_NE(fcntl(lease.get(), F_GETLEASE), F_WRLCK) << "no save is waiting for the file";
+    return lease;
+  }
   bool have_all_started() const {
     const ShowPtr nodes = load_show(show);
     return std::ranges::all_of(nodes->node_order, [&](Id id) {
@@ -161,13 +174,14 @@ TEST_F(LiveUp, TellsOfAHungDiskWhileNobodyCuts) {
   EXPECT_TRUE(eventually([&] { return !has_alarm("store_failing"); })) << log();
 }
 
-TEST_F(LiveUp, TakesAReloadAfterItHasRefusedOne) {
+TEST_F(LiveUp, TakesAReloadAfterItHasRefusedOneOnAHungDisk) {
   ASSERT_TRUE(have_all_started());
+  const Descriptor lease = reload_with_gateways_disk_hung();
   const std::string first = read_text_file(show);
   reload(first + "[[venue");
   ASSERT_TRUE(logs("the old one stays")) << log();
   reload(first + fmt::format("[[venue]]\nname = \"late\"\ncameras = 1\naddress = \"{}:9000\"", ip));
-  for (const char* line : {"late has started", "[v1] [info] the new show file is in use"})
+  for (const char* line : {"late has started", "[v1] [info] the new show file is in use, as version 3"})
     EXPECT_TRUE(eventually([&] { return log().find(line) != std::string::npos; }, 35s)) << log();
 }
 
@@ -251,6 +265,14 @@ TEST_F(LiveUp, SavesAReloadOnceTheDiskLetsItAndHasAnAlarmUntilThen) {
   std::filesystem::remove(version_file("v1"));
   EXPECT_TRUE(eventually([&] { return home_of("v1").version().value_or(Version{}).number == 2; }));
   EXPECT_TRUE(eventually([&] { return !has_alarm("show_unsaved"); }));
+}
+
+TEST_F(LiveUp, ReloadsOnAHungDiskAndTakesCtrlCThereForNoCrash) {
+  ASSERT_TRUE(have_all_started());
+  const Descriptor lease = reload_with_gateways_disk_hung();
+  up->signal(SIGINT);
+  EXPECT_EQ(up->wait(60s), 0);
+  EXPECT_TRUE(home_of("v1").is_stopped());
 }
 
 TEST_F(LiveUp, TakesCtrlCForNoCrashThoughANodeIsTooSlowToEnd) {

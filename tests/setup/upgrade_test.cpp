@@ -2,6 +2,7 @@
 // comes up on three such stores by the changelog's steps.
 #include <nlohmann/json.hpp>
 
+#include "setup/founding.h"
 #include "setup/token_in.h"
 #include "show/private_file.h"
 #include "show/shows.h"
@@ -67,6 +68,8 @@ desk = {{ address = "{0}:7500", listen = "{0}:8080" }}
     words.insert(words.end(), {"--show", show});
     return run_framelock(words).output;
   }
+  void upgrade_secrets();
+  void start_and_expect_all_kept();
 
   Scratch scratch;
   std::string show = scratch / "show.toml";
@@ -76,12 +79,15 @@ desk = {{ address = "{0}:7500", listen = "{0}:8080" }}
   json told = json::parse(std::ifstream(fixture / "as-told.json"));
 };
 
-TEST_P(LiveUpgrade, KeepsEveryCutBookingLockAndRowOfTheLog) {
+void LiveUpgrade::upgrade_secrets() {
   EXPECT_THAT(run_framelock({"router", show, "h/r1"}).output,
               testing::HasSubstr("run `framelock secrets SHOW`"));
   ASSERT_EQ(run_framelock({"secrets", show}).status, 0);
   EXPECT_THAT(read_text_file(scratch / "secrets/h/r1.bundle"), testing::HasSubstr(std::string(64, 'a')));
   scratch.write("secrets/engineer.token", token_in(run({"token", "add", "anna", "--production", "*"})));
+}
+
+void LiveUpgrade::start_and_expect_all_kept() {
   const Child up({FRAMELOCK_PROGRAM, "up", show}, scratch / "log");
 
   json status;
@@ -114,6 +120,32 @@ TEST_P(LiveUpgrade, KeepsEveryCutBookingLockAndRowOfTheLog) {
       return log.find(row["frame"].dump()) != std::string::npos;
     });
   })) << log;
+}
+
+TEST_P(LiveUpgrade, KeepsEveryCutBookingLockAndRowOfTheLog) {
+  upgrade_secrets();
+  start_and_expect_all_kept();
+}
+
+TEST_P(LiveUpgrade, NeedsNoOrderAfterStartsThatWereCutShortAndALostDisk) {
+  upgrade_secrets();
+  int cuts_in_founding = 0;
+  // Each start gets a little further. The production's first era begins just after the founding.
+  Duration lag = 0ms;
+  for (int cuts_after_founding = 0; cuts_after_founding < 4 && lag < 4s; lag += lag / 8 + 20ms) {
+    {
+      const Child up({FRAMELOCK_PROGRAM, "up", show}, scratch / "log");
+      std::this_thread::sleep_for(lag);
+    }
+    ASSERT_TRUE(eventually([&] {
+      return run_command({"ss", "--no-header", "--udp", "--tcp", "--listening", "src", ip}).output.empty();
+    }));
+    cuts_after_founding += is_founded(scratch / "secrets") ? 1 : 0;
+    if (is_being_founded(scratch / "secrets") && ++cuts_in_founding == 2)
+      fs::remove_all(scratch / "stores/h/r3");
+  }
+  EXPECT_GE(cuts_in_founding, 2);
+  start_and_expect_all_kept();
 }
 
 INSTANTIATE_TEST_SUITE_P(Live, LiveUpgrade,

@@ -7,20 +7,20 @@ namespace framelock {
 namespace {
 
 TEST(OrderlyStop, IsNotTurnedIntoACrashByAPowerCutNorTheReverse) {
-  VolatileDisk disk;
-  const std::filesystem::path file = disk.path() / "show.toml";
-  const Home home(file, ShowId{7}, Id{8});
-  for (const bool is_stopped : {true, false, true}) {
-    home.set_stopped(is_stopped);
-    disk.confirm();
-  }
+  for (int changes = 1; changes <= 3; ++changes) {
+    VolatileDisk disk;
+    const Home home(disk.path() / "show.toml", ShowId{7}, Id{8});
+    for (int change = 1; change <= changes; ++change) {
+      home.set_stopped(change != 2);
+      disk.confirm();
+    }
 
-  const auto cuts = disk.power_cuts();
-  const auto is_marked = [](const auto& each) { return each.first.filename() == "stopped"; };
-  for (int confirmed = 1; confirmed <= 3; ++confirmed) {
-    // The first cut after a confirmation drops all that was not synced.
-    const auto cut = std::ranges::find(cuts, confirmed, &VolatileDisk::Remains::confirmed);
-    EXPECT_EQ(std::ranges::any_of(cut->files, is_marked), confirmed != 2);
+    std::set<bool> marks;
+    for (const VolatileDisk::Remains& remains : disk.power_cuts()) {
+      const auto is_mark = [](const auto& each) { return each.first.filename() == "stopped"; };
+      if (remains.confirmed == changes) marks.insert(std::ranges::any_of(remains.files, is_mark));
+    }
+    EXPECT_EQ(marks, std::set{changes != 2}) << changes;
   }
 }
 
