@@ -81,6 +81,25 @@ const Ledger& ledger_to_inherit(const MemberSetup& setup, std::span<const Offer>
   return setup.choose_migrated(ledgers);
 }
 
+/// Whether it is an earlier era of the same production, and not of one that had its name.
+bool is_forerunner(std::uint64_t earlier, std::uint64_t era) {
+  return earlier != 0 && earlier < era && earlier / first_era(1) == era / first_era(1);
+}
+
+/// A router that has just lost its seat is no founder of an era, but may alone have what it acknowledged.
+/// This is the most advanced of those that are starting, if it is ahead of all the `founders`.
+const Caller* ahead_of(const Founding::Scene& scene, std::span<const Offer> founders) {
+  const Ledger& best = *most_advanced(founders).ledger;
+  std::pair furthest(best.generation, best.next);
+  const Caller* ahead = nullptr;
+  for (const Caller* caller : scene.callers.current()) {
+    const std::pair theirs(caller->standing.generation, caller->standing.next);
+    if (caller->is_starting() && is_forerunner(theirs.first.era, scene.mine.era) && theirs > furthest)
+      std::tie(ahead, furthest) = std::pair(caller, theirs);
+  }
+  return ahead;
+}
+
 }  // namespace
 
 void Founding::forget_try() {
@@ -201,7 +220,8 @@ Founding::Opening Founding::open(const Scene& scene, const Plan& plan, const Gen
     return {.doubt = offers.size() < kMembers ? Doubt::kThirdMissing : Doubt::kDisksLost};
   if (plan.right == Plan::Right::kTickets && !may_start(offers, scene.mine.note))
     return {.doubt = Doubt::kThirdMissing};
-  const Ledger& before = ledger_to_inherit(scene.setup, offers);
+  const Caller* ahead = plan.right == Plan::Right::kEra ? ahead_of(scene, offers) : nullptr;
+  const Ledger& before = ahead != nullptr ? ahead->ledger.value() : ledger_to_inherit(scene.setup, offers);
   Opening opening{before};
   const bool is_wound_back = begin_generation(opening.ledger, fresh, scene.setup.rate, first);
   if (plan.right == Plan::Right::kEra) {
@@ -244,6 +264,9 @@ void Founding::propose(const Scene& scene) {
   offers = offers_in(plan.gathering);
   const std::optional<FrameNumber> first = first_tick(offers, scene.setup.rate);
   if (!first) return rest();
+  if (const Caller* ahead = plan.right == Plan::Right::kEra ? ahead_of(scene, offers) : nullptr;
+      ahead != nullptr && ahead->ledger_of(ahead->standing.generation) == nullptr)
+    return rest();
 
   const PerMember<Life> lives = lives_in(plan.gathering);
   const auto may_go_ahead = [&](Doubt doubt) {

@@ -564,6 +564,24 @@ TEST_F(MovesOffAir, WaitForTheOldRoutersAndThenNeedNoOrder) {
   expect_all_kept();
 }
 
+TEST_F(MovesOffAir, ByAnOrderKeepWhatOnlyTheLeaverHasSaved) {
+  const std::array slow{&studio.cluster.disk(id_of("a/r3")), &studio.cluster.disk(id_of("a/r4"))};
+  const std::array before{slow[0]->contents.schedules[kHome], slow[1]->contents.schedules[kHome]};
+  ASSERT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
+  begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
+  const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
+  for (int step = 0; step < 20'000 && !is_among(seatings.of(kHome).routers, id_of("a/r4")); ++step)
+    studio.world.run_for(1ms);
+  studio.world.run_for(100ms);
+  stop(studio, everyone());
+  for (const int each : {0, 1}) slow.at(each)->contents.schedules[kHome] = before.at(each);
+  studio.cluster.disk(id_of("a/r2")).contents.schedules.clear();
+  start(studio, everyone());
+  studio.world.run_for(20s);
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
+}
+
 TEST_F(MovesOffAir, ByAnOrderStartFromTheOneOldRouterThatIsLeft) {
   stop(studio, {"a/r1", "a/r2", "a/r4", "a/r5"});
   start(studio, {"a/r5"});
