@@ -54,6 +54,27 @@ Version fetch_version(const DeskClient& desk) {
   return *std::move(version);
 }
 
+/// A desk that is cut off has only the last version that it heard of. Gives that, and whether a router that
+/// votes in the catalogue runs the same.
+std::pair<Version, bool> fetch_and_confirm_version(const DeskClient& desk) {
+  const MonoTime deadline = real_platform().now() + kSpreadPatience;
+  while (true) {
+    Version version = fetch_version(desk);
+    const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
+    const bool is_confirmed = std::ranges::any_of(status["nodes"], [&](const json& node) {
+      return !node["metrics"].empty() && node["metrics"][0]["value"] == 1 &&
+             node["version"] == version.number;
+    });
+    if (is_confirmed || real_platform().now() > deadline) return {std::move(version), is_confirmed};
+    std::this_thread::sleep_for(300ms);
+  }
+}
+
+[[noreturn]] void fail_unconfirmed() {
+  fmt::print(stderr, "This desk does not reach a running catalogue, so a later version may be in force.\n");
+  throw CLI::RuntimeError(1);
+}
+
 /// A router would only raise an alarm for such a still.
 void check_stills(const Show& show, const Show* before) {
   Show changed = show;
@@ -201,6 +222,19 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   print_spread(desk, number, show, nullptr);
 }
 
+/// The desk's version has this file, but only the catalogue knows what is in force. It makes no version of
+/// that.
+void confirm_unchanged(const ApplyOptions& options, const DeskClient& desk, const ShowFile& file) {
+  if (options.is_dry_run) {
+    if (!fetch_and_confirm_version(desk).second) fail_unconfirmed();
+  } else if (const json answer = post_file(desk, file);
+             answer["result"] != "applied" || answer["version"] != file.approval.follows) {
+    print_outcome(file, answer);
+    return;
+  }
+  fmt::print("Version {} has this file already.\n", file.approval.follows);
+}
+
 void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   const Version in_force = fetch_version(desk);
   const Stranding stranding = find_stranding(
@@ -225,7 +259,7 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   check_stills(*next.to, next.from.get());
 
   if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order && stranding.productions.empty())
-    return fmt::print("Version {} has this file already.\n", in_force.number);
+    return confirm_unchanged(options, desk, next.file);
   std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
   std::ranges::copy(stranding.losses, std::back_inserter(lines));
   if (options.is_order && !stranding.catalogue)
@@ -306,10 +340,11 @@ void add_show(CLI::App& app) {
   auto* command = app.add_subcommand("show", "Print the show file that is in force");
   const auto desk = std::make_shared<DeskClient>(*command);
   command->callback([desk] {
-    const Version version = fetch_version(*desk);
+    const auto [version, is_confirmed] = fetch_and_confirm_version(*desk);
     fmt::print("{}", version.file.text);
     fmt::print(stderr, "Version {} of show {}, by {}.\n", version.number, to_string(version.show),
                version.file.approval.by);
+    if (!is_confirmed) fail_unconfirmed();
   });
 }
 

@@ -1,4 +1,6 @@
 // A show on several machines, each of which is a folder here, as the manual has an engineer run it.
+#include <gtest/gtest-spi.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -136,6 +138,23 @@ TEST_F(LiveApply, AddsAVenueAndASlateEverywhereAndReachesANodeThatWasDown) {
               AllOf(HasSubstr("Version 2 of the show"), Not(HasSubstr("show_")), Not(HasSubstr("still_"))));
   EXPECT_THAT(succeed({"show", "-s", file}), HasSubstr(next));
   EXPECT_THAT(apply(next).output, HasSubstr("Version 2 has this file already"));
+}
+
+TEST_F(LiveApply, TakesNoWordOfWhatIsInForceFromADeskThatReachesNoRouter) {
+  for (const std::string& router : kRouters) nodes.at(router).signal(SIGSTOP);
+  const Outcome applied = apply(first);
+  EXPECT_EQ(applied.status, 1);
+  EXPECT_THAT(applied.output, HasSubstr("Unknown"));
+  const Outcome shown = run_framelock({"show", "-s", file});
+  EXPECT_EQ(shown.status, 1);
+  EXPECT_THAT(shown.output, AllOf(HasSubstr(first), HasSubstr("a later version may be in force")));
+}
+
+TEST_F(LiveApply, KnownBugAnEditOfAnEarlierVersionUndoesNoLaterOne) {
+  ASSERT_EQ(apply(replaced(first, "cameras = 4", "cameras = 5")).status, 0);
+  apply(replaced(first, "outputs = 2", "outputs = 3"));
+  const std::string in_force = succeed({"show", "-s", file});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(in_force, HasSubstr("cameras = 5")), "cameras = 5");
 }
 
 TEST_F(LiveApply, RefusesByNameWhatIsInUseUnlessItIsForced) {
