@@ -36,7 +36,8 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A cut link to a hub that only receives | `KnownBug.ACutLink*` |
 | Stops under leases | `Leases.KnownBug*`, `hiccup_repeats_in_another_hub` |
 | One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
-| Twin gateways on separate encoders | `TwinGateways.KnownBugATakeover*` |
+| A short pause costs a late repeat | `*.FollowAPauseThatTheTimestampsLeaveOut*`, when the second leads |
+| Twin gateways on separate encoders | `*.KnownBugATakeover*` |
 | Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
 | A delay that keeps coming back | `TwinStream.KnownBugADelay*` |
 | A replica that has just woken | `woken_replica_waits_for_its_venue` |

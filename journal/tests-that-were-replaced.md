@@ -88,3 +88,13 @@ The successor is as strict on the new promise, but for the rows above.
 | cores | 0.15 for a 300 Mbit/s output | 27. At each production's mean camera rate that comes to 27.4 | Matches, at the full rate |
 | uneven | Sizes and traffic | 2 to 28 cameras, and Zipf 1.1 | Matches |
 | faults | A path, a router, a twin and a hub in turn, once amid a burst | All four, and the router amid the burst | **The hub's failure is mild.** Only the five routers of the smallest hub die, for 3 s. Its receivers and desk live, and all seven of its productions are excused. None has `survive = "hub"`, so nothing must outlive a hub. Give some that, with no excuse |
+
+## What became of 1, 10 and 15
+
+Both twins again start beside a running camera. On that seed the second has the time 90 ms sooner, and so leads. The manual now says that it may. The four tests (`TwinGatewaysLedByEither`) run that way and with each twin first,
+and kill whichever sends. The second hears the camera 4 ms later, so it puts each picture 12 ms before its frame's instant, where the first puts it 8 ms after. That explains both failures:
+
+- The slow camera slips at 28, 48 and 68 s, and not at 10, 27 and 49. So two repeats in a minute are right.
+- A pause of 30 ms leaves it 18 ms out, and not 38. That is a slip with 1 s of patience and 3 s of notice, so its one repeat comes after 4.2 s. Led by the first, it is a jump, and costs seven after 1.2 s. It misses the old limit of 4 s, is not mended, and is a known bug.
+
+`CameraRemoval.CoversAFormat*` is back, and `TwinContent.OfTwoRoutersStills*` expects `stills_differ`.

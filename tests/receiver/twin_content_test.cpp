@@ -149,6 +149,7 @@ TEST(TwinContent, OfTwoRoutersStillsBothPlayTheSame) {
         .set_stills({{{{id_of("world/out1"), id_of("still/bars")}, make_grain(pool, shade, {{picture}})}}});
   }
   pair.world.run_for(8s);
+  EXPECT_THAT(pair.alarms("london/r1", "stills_differ"), testing::Not(testing::IsEmpty()));
   for (const unsigned percent : {0, 20, 50, 80, 100}) {
     pair.sicken(percent);
     EXPECT_EQ(pair.watch(Essence::kPicture, 4s).fresh, 200) << percent;

@@ -194,6 +194,24 @@ TEST(CameraRemoval, DoesNotStopAFallbackWhileItIsBeingAskedAbout) {
   EXPECT_NE(stream.layers_of(stream.rows.back())[0].camera, id_of("v1/cam2"));
 }
 
+TEST(CameraRemoval, CoversAFormatThatABookedCameraWouldLack) {
+  Studio studio;
+  const auto with_second = [opening = text_at(studio)](std::string_view format) {
+    const std::string cameras = fmt::format(R"(camera = [
+        {{ name = "cam1", rtp = "239.1.1.1:5004", format = "jpeg 640x360" }},
+        {{ name = "cam2", rtp = "239.1.1.2:5004", format = "{}" }}])",
+                                            format);
+    return replaced(replaced(opening, R"(cameras = ["cam1","cam2","cam3","cam4"])", cameras),
+                    R"(name = "out1",)", R"(name = "out1", format = "jpeg 640x360",)");
+  };
+  ASSERT_EQ(apply_text(studio, with_second("jpeg 640x360")).result, ApplyResult::kApplied);
+  const FrameNumber frame = book(studio, to(2));
+  EXPECT_THAT(
+      apply_text(studio, with_second("jpeg 320x240")).objections,
+      ElementsAre(fmt::format(
+          "v1/cam2 is booked by anna for frame {} on home/out1, so their formats cannot differ yet", frame)));
+}
+
 TEST(CameraRemoval, FromOneProductionIsRefusedWhileThatOneShowsIt) {
   Studio studio("",
                 R"(, { name = "away", outputs = 2, delay_ms = 400, venues = ["v1"], cascade = ["home/out1"] },

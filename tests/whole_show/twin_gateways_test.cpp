@@ -39,7 +39,7 @@ struct CameraPort {
 class FreeCameraShow {
  public:
   explicit FreeCameraShow(const std::string& events = "", int seed = 1, const std::string& more_keys = "",
-                          Duration camera_starts = 0s)
+                          std::optional<int> plugged_last = {})
       : drill(drill::parse_drill(fmt::format(R"(
           seed = {}
           duration_s = 1000
@@ -54,15 +54,22 @@ class FreeCameraShow {
     spdlog::set_level(spdlog::level::off);
     for (const CameraPort& port : ports) port.machine.cameras_off = {kCamera};
     ports[1].extra_delay = 4ms;
-    world.run_for(camera_starts);
     world.after(8ms + kCameraLatency, [this] { shoot(); });
-    // Whichever gets the time and the camera first leads, and the tests count on that being the first.
-    ports[1].is_plugged = false;
-    const Duration waited = world.run_until([this] { return !ports[0].numbers.empty(); }, 4s);
-    ports[1].is_plugged = true;
-    world.run_for(4s - waited);
+    if (plugged_last) {
+      ports.at(*plugged_last).is_plugged = false;
+      world.after(2500ms, [this, twin = *plugged_last] { ports.at(twin).is_plugged = true; });
+    }
+    world.run_for(4s);
     cluster.start_events();
     judge_from_now();
+  }
+
+  /// The twin that sent the first picture.
+  int lead() const { return ports[1].numbers.begin()->first < ports[0].numbers.begin()->first ? 1 : 0; }
+  void kill(int twin, Duration after, Duration lasting) {
+    const Id gateway = ports.at(twin).machine.config().id;
+    world.after(after, [this, gateway] { cluster.stop(gateway); });
+    world.after(after + lasting, [this, gateway] { cluster.start(gateway); });
   }
 
   void judge_from_now() { first_judged_ = drill.rate.frame_from(world.now()); }
@@ -184,11 +191,9 @@ class FreeCameraShow {
   FrameNumber first_judged_ = 0;
 };
 
-/// A gateway that has the time before its twin leads a camera that is already on. This camera starts when
-/// both have it, so the first leads.
-struct ShowLedByTheFirst : FreeCameraShow {
-  explicit ShowLedByTheFirst(const std::string& events = "") : FreeCameraShow(events, 1, "", 3s) {}
-};
+/// Either twin may lead a camera that is on before they are. The parameter is one that gets it last, if any.
+class TwinGatewaysLedByEither : public testing::TestWithParam<std::optional<int>> {};
+INSTANTIATE_TEST_SUITE_P(Starts, TwinGatewaysLedByEither, testing::Values(std::nullopt, 0, 1));
 
 std::string fault(const std::string& what, const std::string& node, double at_s, double for_s) {
   return fmt::format(R"({{ at_s = {:.3f}, for_s = {:.3f}, do = "{}", node = "{}" }},)", at_s, for_s, what,
@@ -227,12 +232,14 @@ TEST(TwinGateways, SlipTogetherThroughAnyOneFault) {
   }
 }
 
-TEST(TwinGateways, RepeatOneFrameForEachSlipOfASlowCamera) {
-  ShowLedByTheFirst show(fault("kill", "v1/g1", 20, 10));
+TEST_P(TwinGatewaysLedByEither, RepeatOneFrameForEachSlipOfASlowCamera) {
+  FreeCameraShow show("", 1, "", GetParam());
+  show.kill(show.lead(), 20s, 10s);
   show.drift_ppm = 1000;
   show.world.run_for(60s);
   EXPECT_EQ(show.numbered_two_ways(), 0);
-  EXPECT_EQ(show.seen().repeats, 3);
+  // The second numbers it a frame later, so its third slip comes at 68 s.
+  EXPECT_EQ(show.seen().repeats, show.lead() == 0 ? 3 : 2);
   EXPECT_EQ(show.seen().left_out, 0);
 }
 
@@ -265,14 +272,20 @@ TEST(TwinGateways, AgreeAgainWhenTheCameraRestarts) {
   EXPECT_EQ(show.numbered_two_ways(), 0);
 }
 
-TEST(TwinGateways, FollowAPauseThatTheTimestampsLeaveOut) {
-  ShowLedByTheFirst show;
+TEST_P(TwinGatewaysLedByEither, FollowAPauseThatTheTimestampsLeaveOut) {
+  FreeCameraShow show("", 1, "", GetParam());
   for (const Duration pause : {30ms, 90ms, 190ms, 250ms, 310ms, 500ms}) {
     show.pause = pause;
     show.world.run_for(4s);
     show.judge_from_now();
     show.world.run_for(1s);
-    EXPECT_EQ(show.seen().repeats, 0) << to_ms(pause);
+    const int repeats = show.seen().repeats;
+    if (show.lead() == 1 && pause == 30ms) {
+      // A known bug: this leaves it under a period out, so its slip waits for the notice.
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats, 0), "Which is: 1\n");
+    } else {
+      EXPECT_EQ(repeats, 0) << to_ms(pause);
+    }
     EXPECT_EQ(show.numbered_two_ways(), 0) << to_ms(pause);
   }
 }
@@ -321,32 +334,36 @@ TEST(TwinGateways, ASmallJumpAheadFreezesNoCameraThatIsNearItsHub) {
   }
 }
 
-TEST(TwinGateways, TheSecondStandsByIfTheyGetDifferentStreams) {
+TEST_P(TwinGatewaysLedByEither, TheOtherStandsByIfTheyGetDifferentStreams) {
   for (const bool has_stamps : {true, false}) {
     SCOPED_TRACE(has_stamps);
-    ShowLedByTheFirst show(fault("kill", "v1/g1", 10, 100));
-    has_stamps ? show.ports[1].ssrc_offset = 1 : show.ticks_a_picture = 90;
+    FreeCameraShow show("", 1, "", GetParam());
+    has_stamps ? show.ports[1 - show.lead()].ssrc_offset = 1 : show.ticks_a_picture = 90;
+    // Frames are numbered by arrival at the first gateway, whichever led until then.
+    const int other = has_stamps ? 1 - show.lead() : 1;
+    show.kill(1 - other, 10s, 100s);
     show.world.run_for(5s);
     show.judge_from_now();
-    const auto delivered = show.ports[1].numbers.size();
+    const auto delivered = show.ports[other].numbers.size();
     show.world.run_for(4s);
     EXPECT_EQ(show.seen().repeats, 0);
-    EXPECT_EQ(show.ports[1].numbers.size(), delivered);
-    EXPECT_THAT(show.alarms(1), Contains("twins_disagree"));
+    EXPECT_EQ(show.ports[other].numbers.size(), delivered);
+    EXPECT_THAT(show.alarms(other), Contains("twins_disagree"));
 
     // Frames that are numbered by arrival wait until the first must have stopped sending.
     show.world.run_for(has_stamps ? 1500ms : 3000ms);
     show.judge_from_now();
     show.world.run_for(2s);
     EXPECT_EQ(show.seen().repeats, 0);
-    EXPECT_THAT(show.alarms(1), Contains("twin_down"));
+    EXPECT_THAT(show.alarms(other), Contains("twin_down"));
   }
 }
 
-TEST(TwinGateways, KnownBugATakeoverCostsNoFrameThoughTheyGetDifferentStreams) {
+TEST_P(TwinGatewaysLedByEither, KnownBugATakeoverCostsNoFrameThoughTheyGetDifferentStreams) {
   const auto repeats_with = [](std::uint32_t ssrc_offset) {
-    ShowLedByTheFirst show(fault("kill", "v1/g1", 6, 100));
-    show.ports[1].ssrc_offset = ssrc_offset;
+    FreeCameraShow show("", 1, "", GetParam());
+    show.kill(show.lead(), 6s, 100s);
+    show.ports[1 - show.lead()].ssrc_offset = ssrc_offset;
     show.world.run_for(5s);
     show.judge_from_now();
     show.world.run_for(3s);
