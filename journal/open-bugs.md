@@ -19,6 +19,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
+| A forced move that a power cut interrupts is not finished by the same command | None. `find_stranding` looks only for silent seats, and the catalogue is by then on routers that answer |
 | An edit of an earlier version undoes a later one | `LiveApply.KnownBugAnEdit*`. The file itself must name its version: a note beside the key would not tell apart two engineers who share a folder |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 

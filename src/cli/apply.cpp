@@ -235,6 +235,16 @@ void confirm_unchanged(const ApplyOptions& options, const DeskClient& desk, cons
   fmt::print("Version {} has this file already.\n", file.approval.follows);
 }
 
+/// Whether the node need not restart if it keeps all that its machine may have of its own.
+bool changes_only_own_settings(const Change& change, const NodeConfig& node,
+                               const std::filesystem::path& file) {
+  LocalValues own = local_values(*change.from, file, node.id);
+  std::erase_if(own, [](const auto& value) { return is_address_setting(value.first); });
+  Show kept = *change.to;
+  lay_over(kept, {file, node.id, own});
+  return !why_restart(*change.from, node, kept);
+}
+
 void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   const Version in_force = fetch_version(desk);
   const Stranding stranding = find_stranding(
@@ -266,14 +276,22 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
     lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
   std::vector<std::string> restarts;
+  std::vector<std::string> may_keep;
   for (const Id id : next.from->node_order) {
     const NodeConfig& node = next.from->nodes.at(id);
     const auto cause = next.to->nodes.contains(id) ? why_restart(*next.from, node, *next.to) : std::nullopt;
-    if (cause) restarts.push_back(node.name);
+    if (cause)
+      (changes_only_own_settings(next, node, options.file) ? may_keep : restarts).push_back(node.name);
     // The other two routers of each production carry on, so a router's restart costs no frame.
     if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);
   }
   if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
+  if (!may_keep.empty()) {
+    lines.push_back(
+        fmt::format("changes the own settings of {}, which may keep the old ones: edit each machine's copy "
+                    "too, and restart it",
+                    fmt::join(may_keep, ", ")));
+  }
   fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
              fmt::join(lines, "\n  "));
   if (!bars.empty() && !options.restart)

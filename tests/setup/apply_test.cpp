@@ -157,6 +157,13 @@ TEST_F(LiveApply, KnownBugAnEditOfAnEarlierVersionUndoesNoLaterOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(in_force, HasSubstr("cameras = 5")), "cameras = 5");
 }
 
+TEST_F(LiveApply, PromisesARestartForANewAddressButNotForANewStore) {
+  const std::string next =
+      replaced(replaced(first, ":7100\"", ":7100\", store = \"large\""), ":7200", ":7700");
+  EXPECT_THAT(apply(next, {"--dry-run", "--restart"}).output,
+              AllOf(HasSubstr("restarts h/r2\n"), HasSubstr("the own settings of h/r1, which")));
+}
+
 TEST_F(LiveApply, RefusesByNameWhatIsInUseUnlessItIsForced) {
   ASSERT_TRUE(can_take("world/out1", "v1/cam4"));
   const std::string fewer = replaced(first, "cameras = 4", "cameras = 3");
