@@ -74,16 +74,41 @@ Nearly all had one shape: a twin judged by something that the other could see di
 At a lone gateway, 7 of 3,000 new seeds had one wrong key at the start, where the key had settled a picture before its fill. A fill now takes up its key's timing, and 6,000 more were clean.
 
 **Cost.** On the seeds from 1001, lost pictures went from 276,591 to 297,867 of 4,738,913, and lost cues from 41,757 to 47,610 of 3,039,245. That was measured before the last two rows.
-Where timestamps are of no use, a takeover now costs 1.5 s.
+Where timestamps are of no use, a takeover then cost 1.5 s, which the next section undoes.
 
 **Wrong guesses.** That a timestamp which is odd by its arrival can be left uncounted: a twin that has just become late finds it on time. That eight steps show a stream's longest: a 64 Hz clock at 60 frames a second has one in fifteen.
 
 **A regression,** found on real processes: a packet that came between two locks of the clock hid the step, so the table stayed in the old time and the camera was dark. Test: `Stamps.AFreeCameraAirsAgain*`.
 
+## A takeover by arrival
+
+To stop seed 2979 airing cues twice, a takeover had been made to wait 1.5 s, and `TwinGateways.TheSecondStandsBy*` eased from 0.5 s to 2 s. The limit is back.
+No table joins two numberings by arrival, so a twin that returns from a short cut can repeat pictures as well as cues. It must have stopped before the other begins.
+
+| option | result |
+| --- | --- |
+| Pictures at once, and only cues wait | The test below fails: packets get two frames. |
+| A lease of 300 ms from the last news, which comes every 210 ms | 3 repeats past the limit. I had guessed that a death is known in 100 ms. In that show it takes 261. |
+| **A lease of 170 ms, and news every 42 ms for a venue that has such a camera** | Within the limit. Cues keep the 1.5 s. |
+
+`Table.AirsNothingTwiceIfATwinThatNumbersByArrivalIsCutOff` tries cuts from 0.1 to 1.8 s.
+
+## Two small jumps in one loss
+
+In seed 311588 timestamps jump 0.85 periods ahead, and come back two pictures later. One twin withheld the leap, and sent the next picture a frame ahead. The other lost both, took them to have kept their pace, and gave that frame to the third.
+The sender could stop and ask at each small jump, which costs a word to the twin at both. Instead the twin that has lost two or more assumes the most that a table allows: that they were numbered 1.25 periods ahead.
+It drops one or two more pictures, which its twin sends. On 300 seeds from 400001, this and the 300 ms lease together took lost pictures from 28,310 to 28,314 of 471,833.
+
+## A delay that lifts for a moment
+
+The release kept the frames of pictures that seemed 2 periods early for under a second. That case had been left out of the ported test, and it failed: one such picture cost 3, and moved the next 50 by two frames.
+They now keep their frames if the timestamps have had no leap or loss for a second. An early picture is known to lag its sound, which a late one is not, so this holds only up to the 45 ms that viewers do not notice.
+The release allowed 200 ms. On the same seeds, this alone took lost pictures from 28,314 to 28,287, and those numbered ahead from 430 to 445. Test: `TwinStream.ASlipIsCalledOff*`.
+
 ## What is left
 
-- Seed 311588: timestamps jump 0.85 periods ahead and come back two pictures later. One twin loses both, so it sees only a loss, and gives the next picture a frame that the other has used.
-  The other would have to stop and ask whenever a small jump moves a picture to another frame. That was not built.
+- The lease on pictures that are numbered by arrival runs from when news is heard. One can still air twice at a takeover if the last news was held up on its way to one twin alone, or the taker hears the camera later than the takeover lasts.
+  That is by reasoning, and no seed has shown it.
 - Every batch of new seeds has found something, so there are likely to be more at about one in 10,000. There is no proof.
 - Two encoders under one SSRC still give [two versions](wrong-answers.md#two-versions-of-a-frame) until their checksums have been compared.
 - The show file cannot say that two cameras share a clock. They are found by their address and timestamps.

@@ -23,7 +23,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 
 | wrong or missing pictures and sound | test |
 | --- | --- |
-| A twin loses all between two small jumps | `TableSearch.KnownBug*` |
 | Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
 | A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
 | A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
@@ -76,6 +75,7 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | [A skipped frame](bug-drills-stall-each-other.md) after a router's restart, in `LiveDrill.BadRouters` | 12 live runs were clean |
+| ffmpeg's free sound was silent for a few frames in `LiveSlow/LiveLipSync`, on a loaded host, about at the cut that follows the router's kill | 3 live runs were clean. The gateways' counters were not kept |
 | [One frame that neither twin receiver sent](independent-check.md#records-of-the-testers-own), as two routers came back from a power cut | Not tried |
 | [A desk said `absent`](independent-check.md#records-of-the-testers-own) of an output whose hub was cut off, and was airing its fallback still | Not tried |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |

@@ -31,6 +31,8 @@ Worst first. Rows 1 to 8 are fault tests that were eased, or that fall short of 
 | 17 | `LiveHandOff.WhiteAndBlackOfRgb*`, now in `ReadByFfmpeg.EveryRawFormat*` | 16 and 235 were exact, and may now be out by 1 | Also check the filter's output exactly, before the encoder |
 | 18 | The `tsan` preset | It leaves out `whole_show` and `schedule_sim`. The simulators have one thread, so little is lost | Take them out of `FRAMELOCK_UNTESTED_FOLDERS` |
 
+Rows 2 and 12 have since been [restored](one-table.md#a-takeover-by-arrival).
+
 Two new tests promise less than they seem to. `LiveNmosNeighbours.TwoThatAreAskedAtOnce*` passes with nothing checked if its first round takes 500 ms, and should skip then.
 `Seeds/CutsInASqueeze` allows lost frames, so it must never replace `Congestion.CutsAtTheStartOfASqueeze*`, which is unchanged.
 

@@ -15,7 +15,7 @@ A **limit** is a case in which that is impossible, or would take a sound show of
 | 57 | P | A stray encoder | [Mended for another machine](#a-stray-after-a-restart). One on the camera's own is a [limit](one-table.md#what-a-gateway-cannot-know). | `Senders.AnotherMachineStaysBarred*`; `stray_airs_in_a_pause` |
 | 58 | P | Wrong timestamps, and a free camera's pause | One that leaps is dropped. The rest is a [limit](one-table.md#what-a-gateway-cannot-know). | `Stamps.*`; `Numberer.KnownBug*` |
 | 59 | P | The wrong pitch, and a cascade's fade | The fade is mended. The pitch is a [limit](one-table.md#what-a-gateway-cannot-know). | `SoundFader*`; `FreeSound.KnownBug*`, `SoundRate.KnownBugAChange*` |
-| 63 to 66, 77 | W | Cues and pictures are moved, lost or aired twice | [Mended](one-table.md), but for [one seed in 12,000](one-table.md#what-is-left). A cue that comes after its frame has left is dropped and counted. | `TableSearch.*`, `Table.*`, `DataIn.WithNoRoom*` |
+| 63 to 66, 77 | W | Cues and pictures are moved, lost or aired twice | [Mended](one-table.md), though [with no proof](one-table.md#what-is-left). A cue that comes after its frame has left is dropped and counted. | `TableSearch.*`, `Table.*`, `DataIn.WithNoRoom*` |
 | 68 | W | Sound breaks in a glide | Mended. | `PlayoutStamps.*` |
 | 72, 73, 79, 80, 82 | P | Too little time, processor or redundancy | They cost only time, and stay [listed](open-bugs.md). | There |
 | 84 | P | A show that began on a wrong time | [Limit](a-restart-recalls-its-time.md#what-cannot-be-helped). | `KnownBug.AShowThatBegan*` |

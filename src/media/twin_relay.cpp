@@ -1,9 +1,12 @@
 #include "media/twin_relay.h"
 
+#include "media/twin_news_repeat.h"
+
 namespace framelock {
 namespace {
 
 constexpr Duration kNewsRepeat = 2 * kSlowBeat;
+constexpr Duration kLeaseRepeat = 2 * kBeat;
 /// A router that has only just begun to hear one twin may be about to hear the other.
 constexpr Duration kTimeToHearBoth = kTwinStatusLapse;
 /// A twin is ailing if it gets less than this share of what the other gets through. Losing one path of four
@@ -12,6 +15,15 @@ constexpr double kAilingShare = 0.7;
 constexpr Duration kAilingDelay = 60ms;
 
 }  // namespace
+
+Duration twin_news_repeat(const SourceStatus& own) {
+  const auto is_by_arrival = [](const auto& stream) {
+    const TableReport& table = stream.second.table;
+    return (table.change && table.change->segment.is_by_arrival) ||
+           (!table.segments.empty() && table.segments.back().is_by_arrival);
+  };
+  return std::ranges::any_of(own.streams, is_by_arrival) ? kLeaseRepeat : kNewsRepeat;
+}
 
 void TwinRelay::take(MonoTime now, Id gateway, const SourceStatus& status) {
   const auto twin = node_.show().twin_of(gateway);
@@ -55,9 +67,11 @@ void TwinRelay::tell(MonoTime now, Id id, Id twin_id) {
                                              twin.delay > gateway.delay + kAilingDelay);
   const bool is_news = is_up != gateway.told.is_up || (is_ailing && !gateway.told.is_ailing) ||
                        twin.status.is_news_after(gateway.told.status);
-  if (!is_news && now < gateway.next_telling) return;
+  const MonoTime next = now + twin_news_repeat(gateway.status);
+  const bool has_quickened = next < gateway.next_telling;
+  if (!is_news && !has_quickened && now < gateway.next_telling) return;
   gateway.told = {is_up, is_ailing, twin.status, node_.timebase().show(now)};
-  gateway.next_telling = now + kNewsRepeat;
+  gateway.next_telling = next;
   node_.send(now, id, Topic::kTwinNews, gateway.told, is_news ? Haste::kUrgent : Haste::kRoutine);
 }
 

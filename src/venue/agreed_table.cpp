@@ -51,7 +51,7 @@ std::optional<std::uint16_t> AgreedTable::went_back_at(ShowTime now) const {
 
 bool AgreedTable::may_be_taken(const Sighting& sighting, const FrameTable::Entry& entry) const {
   const std::uint32_t period_begins = sighting.timestamp - static_cast<std::uint32_t>(entry.ticks_in);
-  return carried_.may_clash(sighting, period_begins) ||
+  return carried_.may_clash(sighting, period_begins) || entry.frame <= carried_.last_lost_frame() ||
          (!sighting.is_out_of_order && scale_.has_passed(reach_.timestamp, period_begins));
 }
 

@@ -40,6 +40,7 @@ class AgreedTable {
   void note_heard(const Sighting& sighting, std::uint32_t tie);
   void note_used(const Sighting& sighting, FrameNumber frame);
   bool is_heard(ShowTime now) const;
+  ShowTime steady_since() const { return carried_.steady_since(); }
   /// The sequence number at which the stream's timestamps have just gone back, if they have.
   std::optional<std::uint16_t> went_back_at(ShowTime now) const;
   /// Whether a packet that the source sent before this one may have that frame, or a later one. The twin may

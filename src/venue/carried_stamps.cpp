@@ -4,6 +4,8 @@
 #include <array>
 #include <cmath>
 
+#include "venue/table_fit.h"
+
 namespace framelock {
 namespace {
 
@@ -22,11 +24,16 @@ void CarriedStamps::note(const Sighting& sighting, std::uint32_t tie, bool was_h
     const std::uint32_t due = last_tie_ + static_cast<std::uint32_t>(TickScale::ticks_at(sighting.came));
     const double lost = scale_.periods_between(*last_, due) - 1;
     count(*last_ + ticks_in(std::max({lost, std::round(lost), 1.0})));
+    // Or the first may have leapt, and the twin have sent the rest as far ahead as a table allows.
+    if (std::round(lost) > 1)
+      last_lost_frame_ = scale_.frame_of(TickScale::ticks_at(sighting.came - scale_.rate().period()) +
+                                         ticks_in(0.5 + TableFit::kStepPeriods));
   }
   if (scale_.has_passed(furthest_, timestamp - ticks_in(0.5))) furthest_at_overlap_ = furthest_;
 
   last_excess_ =
       last_ && !sighting.may_follow_loss ? note_step(scale_.periods_between(*last_, timestamp)) : 0;
+  if (sighting.may_follow_loss || last_excess_ > kMayBeLeap) steady_since_ = sighting.arrival;
   last_ = timestamp;
   last_tie_ = tie;
 }

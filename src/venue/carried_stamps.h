@@ -24,6 +24,10 @@ class CarriedStamps {
   void count(std::uint32_t timestamp);
   /// Whether that picture is a leap, or an earlier one may be stamped `period_begins` or later.
   bool may_clash(const Sighting& sighting, std::uint32_t period_begins) const;
+  /// The furthest frame that the twin may have given to a picture that was lost here.
+  FrameNumber last_lost_frame() const { return last_lost_frame_; }
+  /// When the timestamps may last have leapt.
+  ShowTime steady_since() const { return steady_since_; }
   /// Both twins have seen the last jump back, and have changed the table for it.
   void forget() { furthest_ = furthest_at_overlap_ = std::nullopt; }
 
@@ -37,6 +41,8 @@ class CarriedStamps {
   TickScale scale_;
   std::optional<std::uint32_t> last_;
   std::uint32_t last_tie_ = 0;
+  FrameNumber last_lost_frame_ = 0;
+  ShowTime steady_since_;
   double last_excess_ = 0;  ///< Of the step to `last_`, as `note_step` gave it.
   boost::circular_buffer<double> steps_ = boost::circular_buffer<double>(64, 1.0);
   std::optional<std::uint32_t> furthest_;             ///< Before `last_`.

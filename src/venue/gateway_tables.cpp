@@ -10,6 +10,9 @@ namespace {
 
 using Fate = Placement::Fate;
 
+/// Viewers do not notice a picture that is this far behind its sound (ITU-R BT.1359).
+constexpr Duration kUnnoticedLag = 45ms;
+
 std::uint32_t tie_by_arrival(const Sighting& sighting) {
   return TableFit::tie_of(sighting.timestamp, sighting.came);
 }
@@ -115,10 +118,14 @@ bool GatewayTables::has_been_out(Stream& stream, bool is_out, ShowTime now) cons
   return is_out && (standing_.is_alone || now - *stream.out_since >= kPatience);
 }
 
-/// Whether the stream may only seem late, so that the segment is still true.
+/// Whether the stream may only seem late, so that the segment is still true. A delay may also lift for a
+/// moment. Pictures that keep their frames then are known to lag, so they may do so only a little.
 bool GatewayTables::may_be_held_up(const Stream& stream, const TableSegment& segment, ShowTime now) const {
+  const Duration late = scaled(scale_.rate().period(), stream.fit.periods_late(segment.lead, *stream.tie));
+  const bool may_have_lifted = stream.essence == Essence::kPicture && late >= -kUnnoticedLag &&
+                               now - stream.agreed.steady_since() > kPatience;
   return !standing_.is_alone && stream.latest->is_free && !stream.agreed.went_back_at(now) &&
-         stream.fit.periods_late(segment.lead, *stream.tie) > 0 && is_near(segment, *stream.tie) &&
+         (late > 0s || may_have_lifted) && is_near(segment, *stream.tie) &&
          now - stream.out_since.value_or(now) < kPatience;
 }
 
@@ -193,7 +200,12 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
   const bool may_have_aired = !standing_.is_alone && !stands_still && unused < segment.from &&
                               unused >= segment.from - 2 * scale_.same_clock_ticks();
   if (!is_own(segment)) return {.fate = Fate::kTwins, .is_by_arrival = true};
-  if (stream.agreed.change() || may_have_aired || (sighting.is_out_of_order && !sighting.reorders))
+  const bool twin_may_send =
+      stream.essence == Essence::kData
+          ? now < stream.twins_until
+          : !standing_.is_alone && now - std::max(standing_.heard, standing_.routers_said) > kArrivalLease;
+  if (stream.agreed.change() || may_have_aired || twin_may_send ||
+      (sighting.is_out_of_order && !sighting.reorders))
     return {Fate::kUntimed};
   Stream* root = &stream;
   while (const Stream* const picture = picture_of(*root, now)) root = &streams_.at(picture->flow);

@@ -33,6 +33,9 @@ class GatewayTables {
   /// A gateway says that it will decide alone for this long before it does. By then its twin has run out of
   /// news, or has heard that.
   static constexpr Duration kTimeToStop = 500ms;
+  /// A twin numbers pictures by arrival for only this long after it has heard from a router, so that the
+  /// other can soon take over. It outlasts three lost repeats of the news, or a stall of 120 ms.
+  static constexpr Duration kArrivalLease = 170ms;
   /// A table outlasts its stream by this much. A clock that is 100 ppm out drifts 6 ms in that time.
   static constexpr Duration kTableLife = 60s;
 
@@ -91,6 +94,8 @@ class GatewayTables {
     bool may_have_answered = false;
     /// The timestamps that it, or a stream that follows it, has lately numbered by arrival.
     boost::circular_buffer<Numbered> by_arrival{64};
+    /// Of data that was taken over with its picture. A twin that is cut off may send it until then.
+    ShowTime twins_until;
     std::optional<std::uint32_t> last_lead;
   };
   /// A stream that is to get a segment, with that segment's lead.
@@ -123,6 +128,7 @@ class GatewayTables {
   void ask(Stream& asker, const Sighting& sighting, std::uint32_t lead, bool is_urgent);
   void make(const Changes& changes, ShowTime now, Duration answer_time = {});
   void answer(const Changes& changes, ShowTime now);
+  bool has_twins_lease_ended(const Stream& stream, ShowTime now) const;
   void decide_alone_if_due(Stream& stream, ShowTime now);
 
   const TickScale scale_;
@@ -132,6 +138,7 @@ class GatewayTables {
   ShowTime first_heard_ = ShowTime::max();  ///< From the routers.
   bool decides_alone_ = false;              ///< As in TableReport.
   ShowTime alone_since_;
+  ShowTime twin_gone_since_;
   bool twin_decides_alone_ = false;
   std::uint32_t revision_ = 0;
   std::map<Id, Stream> streams_;

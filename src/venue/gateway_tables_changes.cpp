@@ -120,18 +120,31 @@ void GatewayTables::answer(const Changes& changes, ShowTime now) {
   make(changes, now, hears_it ? 0s : now - change.asked);
 }
 
+/// For pictures that this gateway has asked to number by arrival in its twin's place. Routers tell nothing to
+/// a twin that is gone, and the first news that it gets on its return has the request.
+bool GatewayTables::has_twins_lease_ended(const Stream& stream, ShowTime now) const {
+  const TableChange& asked = *stream.agreed.change();
+  const TableSegment* const last = stream.agreed.table().last();
+  const Duration round_trip = 2 * std::max(standing_.heard - standing_.routers_said, 0ns);
+  return stream.essence == Essence::kPicture && asked.segment.is_by_arrival && last != nullptr &&
+         last->is_by_arrival && standing_.is_gone &&
+         now - std::max(asked.asked, twin_gone_since_) > std::max(kArrivalLease, round_trip);
+}
+
 /// A twin that has not answered by now has stopped sending.
 void GatewayTables::decide_alone_if_due(Stream& stream, ShowTime now) {
   if (!stream.agreed.change() || !standing_.has_news(now) || twin_decides_alone_) return;
   const TableChange asked = *stream.agreed.change();
-  const bool has_stopped = standing_.is_alone || (decides_alone_ && now - alone_since_ >= kTimeToStop);
-  if (!has_stopped && now - std::max(asked.asked, in_touch_since_) < TwinStanding::kWordLife) return;
+  const bool has_stopped = standing_.is_alone || (decides_alone_ && now - alone_since_ >= kTimeToStop) ||
+                           now - std::max(asked.asked, in_touch_since_) >= TwinStanding::kWordLife;
+  if (!has_stopped && !has_twins_lease_ended(stream, now)) return;
   Changes changes;
   for (auto& [flow, member] : streams_) {
     const auto& change = member.agreed.change();
     if (!change || change->asker != asked.asker) continue;
     changes.emplace_back(&member, *change);
     if (asked.waiting_frame && now > asked.asked) member.agreed.give_up_waiting(now);
+    if (!has_stopped) member.twins_until = twin_gone_since_ + TwinStanding::kNewsLife + kTimeToStop;
   }
   make(changes, now);
 }
@@ -151,6 +164,7 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
   // The twin may have sent what waits here: under editions that this gateway has missed, or under an answer
   // that it forgets as it restarts.
   const bool has_just_gone = standing.is_gone && !standing_.is_gone;
+  if (has_just_gone) twin_gone_since_ = now;
   const bool is_back = now > first_heard_ && !standing_.has_news(now);
   for (auto& [flow, stream] : streams_) {
     if (is_back || (has_just_gone && stream.agreed.change())) stream.agreed.give_up_waiting(now);

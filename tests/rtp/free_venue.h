@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "media/twin_news_repeat.h"
 #include "rtp/ancillary.h"
 #include "rtp/media_clock.h"
 #include "rtp/venue.h"
@@ -208,7 +209,7 @@ class FreeVenue {
     if (now < gateway->next_news && standing.twin_said == gateway->told.twin_said &&
         standing.is_gone == gateway->told.is_gone)
       return;
-    gateway->next_news = now + 210ms;
+    gateway->next_news = now + twin_news_repeat(gateway->said);
     gateway->streams.hear(gateway->told = standing, status.streams);
   }
 

@@ -2,7 +2,6 @@
 // TABLE_SEEDS=FIRST-LAST runs others, and prints what the faults cost. One seed alone is traced.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "rtp/free_venue.h"
 
@@ -194,22 +193,12 @@ TEST(TableSearch, APacketGetsOneFrameOrNoneAtTwins) { search(2, 1, 200); }
 /// Each of these once gave a wrong answer. journal/one-table.md has their causes.
 TEST(TableSearch, HardSeeds) {
   for (const unsigned seed :
-       {1014,  1071,  1502,  1565,  1882,  1979,  2102,  2353,   2512,   2869,   2979,  3186,  3235,
-        3307,  3415,  3501,  3601,  3603,  3630,  3996,  10028,  10965,  11403,  11431, 11774, 11897,
-        11900, 11968, 12339, 12414, 12512, 13650, 14083, 14178,  14884,  14888,  23390, 24767, 30726,
-        33794, 38001, 50501, 53019, 58031, 61132, 80232, 106656, 204753, 207598, 210349})
+       {1014,  1071,  1502,  1565,  1882,  1979,  2102,  2353,   2512,   2869,   2979,   3186,  3235,
+        3307,  3415,  3501,  3601,  3603,  3630,  3996,  10028,  10965,  11403,  11431,  11774, 11897,
+        11900, 11968, 12339, 12414, 12512, 13650, 14083, 14178,  14884,  14888,  23390,  24767, 30726,
+        33794, 38001, 50501, 53019, 58031, 61132, 80232, 106656, 204753, 207598, 210349, 311588})
     search(2, seed, seed);
   search(1, 1576, 1576);
-}
-
-TEST(TableSearch, KnownBugATwinLosesEveryPictureBetweenTwoSmallJumps) {
-  testing::TestPartResultArray failures;
-  {
-    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-    search(2, 311588, 311588);
-  }
-  ASSERT_GT(failures.size(), 0);
-  EXPECT_THAT(failures.GetTestPartResult(0).message(), testing::HasSubstr("a key is not its fill's"));
 }
 
 TEST(TableSearch, APacketGetsOneFrameOrNoneAtALoneGateway) { search(1, 1, 100); }

@@ -128,6 +128,30 @@ TEST(Table, OneWildTimestampCostsTwinsAtMostOneMorePicture) {
   }
 }
 
+/// The timestamps gain half a period with each picture, and the second twin hears a period later.
+TEST(Table, AirsNothingTwiceIfATwinThatNumbersByArrivalIsCutOff) {
+  for (Duration lasting = 100ms; lasting < 1800ms; lasting += 70ms) {
+    SCOPED_TRACE(to_ms(lasting));
+    FreeVenue venue({}, 2, 1);
+    const auto run_for = [&](Duration span) {
+      for (; span > 0s; span -= 10ms) {
+        venue.jump(5ms);
+        venue.run_for(10ms);
+      }
+    };
+    venue.ways[1].late = 20ms;
+    run_for(5s);
+    venue.ways[0].is_cut_off = true;
+    run_for(lasting);
+    EXPECT_TRUE(lasting < 550ms || venue.frames[FreeVenue::kFill].contains(std::ssize(venue.shots) - 3));
+    venue.ways[0].is_cut_off = false;
+    run_for(3s);
+    EXPECT_TRUE(venue.frames[FreeVenue::kData].contains(2 * (std::ssize(venue.shots) - 10)));
+    for (const auto& sent : venue.frames)
+      EXPECT_EQ(std::ranges::count_if(sent, [](const auto& each) { return each.second.size() > 1; }), 0);
+  }
+}
+
 TEST(Table, AirsNothingTwiceBehindABacklog) {
   FreeVenue venue({}, 2, 5);
   venue.late = 600ms;

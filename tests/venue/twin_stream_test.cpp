@@ -55,7 +55,10 @@ class Twins {
       Gateway* const gateway = gateways_.at(twin).get();
       if (gateway == nullptr || misses == twin) continue;
       const ShowTime arrival = captured + (twin == 0 ? 1ms : 2ms);
-      const rtp::Numbering own = gateway->numberer.number(timestamp, rtp::ntp_of(captured), arrival);
+      const rtp::Numbering own =
+          believes_arrivals
+              ? rtp::Numbering{.frame = rate_.frame_at(captured + rate_.period() / 2), .captured = captured}
+              : gateway->numberer.number(timestamp, rtp::ntp_of(captured), arrival);
       if (!own.frame) continue;
       offer(twin, {.arrival = arrival,
                    .ssrc = 7,
@@ -72,6 +75,8 @@ class Twins {
     for (const auto& [twin, sighting] : std::exchange(waiting, {})) offer(twin, sighting);
     return sent;
   }
+
+  bool believes_arrivals = false;  ///< So no Numberer smooths them, or waits for them to settle.
 
  private:
   struct Gateway {
@@ -365,6 +370,21 @@ TEST(TwinStream, ADelayThatPassesMovesAndCostsNoPicture) {
       for (int picture = 50; picture < 1000; ++picture)
         ASSERT_TRUE(shifts.contains(picture) && shifts.at(picture) == 0)
             << periods << ", " << pictures << ": " << picture;
+    }
+  }
+}
+
+TEST(TwinStream, ASlipIsCalledOffIfTheDelayPasses) {
+  for (const double periods : {-2.0, 0.8, 1.5, 6.5}) {
+    for (const int pictures : {1, 6, 40}) {
+      Twins twins({}, Essence::kPicture, Timing::kArrival);
+      twins.believes_arrivals = true;
+      twins.send(0);  // Neither leads until both have timed the stream.
+      for (int picture = 1; picture <= 600; ++picture) {
+        const double late = picture >= 100 && picture < 100 + pictures ? periods : 0;
+        ASSERT_EQ(twins.send(picture + late, -late), std::set<FrameNumber>{picture})
+            << periods << ", " << pictures;
+      }
     }
   }
 }

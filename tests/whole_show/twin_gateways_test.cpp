@@ -334,8 +334,7 @@ TEST(TwinGateways, TheSecondStandsByIfTheyGetDifferentStreams) {
     EXPECT_EQ(show.ports[1].numbers.size(), delivered);
     EXPECT_THAT(show.alarms(1), Contains("twins_disagree"));
 
-    // Frames that are numbered by arrival wait until the first must have stopped sending.
-    show.world.run_for(has_stamps ? 1500ms : 3000ms);
+    show.world.run_for(1500ms);
     show.judge_from_now();
     show.world.run_for(2s);
     EXPECT_EQ(show.seen().repeats, 0);
