@@ -350,8 +350,7 @@ TEST_P(TwinGatewaysLedByEither, TheOtherStandsByIfTheyGetDifferentStreams) {
     EXPECT_EQ(show.ports[other].numbers.size(), delivered);
     EXPECT_THAT(show.alarms(other), Contains("twins_disagree"));
 
-    // Frames that are numbered by arrival wait until the first must have stopped sending.
-    show.world.run_for(has_stamps ? 1500ms : 3000ms);
+    show.world.run_for(1500ms);
     show.judge_from_now();
     show.world.run_for(2s);
     EXPECT_EQ(show.seen().repeats, 0);
