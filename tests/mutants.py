@@ -25,7 +25,8 @@ MUTANTS: dict[str, Any] = GROUPS["schedule"] | GROUPS["shows"] | GROUPS["log"]
 SEARCHES = (
     ("story", 0, 120),
     ("storm", 0, 300),
-    ("match", 0, 150),
+    ("match", 0, 60),
+    ("rise", 0, 20),
     ("odd", 0, 20),
     ("moves", 0, 300),
     ("storm", 300, 20_000),

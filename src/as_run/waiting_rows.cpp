@@ -24,14 +24,31 @@ struct Packed {
   struct Row {
     AsRun nameless;
     std::size_t production = 0;
-    std::vector<std::uint32_t> names;  ///< Of its output, operator and sender, and then of its sources.
+    std::vector<std::uint32_t> names;      ///< Of its output, operator and sender, and then of its sources.
+    std::optional<std::size_t> sounds_of;  ///< An earlier row with the same sounds, which `names` then lacks.
+  };
+  /// The long numbers of the first row.
+  struct Base {
+    ShowTime time;
+    std::uint64_t sequence = 0;
+    VolumeId volume{};
+    RowNumber number = 0;
   };
   static constexpr std::size_t kNamesBeforeSources = 3;
 
   std::vector<ProductionOfTheDay> productions;
   std::vector<NameOfTheDay> names;
   std::vector<Row> rows;
+  Base base;
 };
+
+/// Leaves only the bits in which a row differs from the base, which are few. A second call undoes it.
+void toggle(AsRun& row, const Packed::Base& base) {
+  row.time = ShowTime(Duration(row.time.time_since_epoch().count() ^ base.time.time_since_epoch().count()));
+  row.id.sequence ^= base.sequence;
+  row.volume = VolumeId{static_cast<std::uint64_t>(row.volume) ^ static_cast<std::uint64_t>(base.volume)};
+  row.number ^= base.number;
+}
 
 /// A value that the list lacks is added to it.
 template <class T>
@@ -41,16 +58,27 @@ std::uint32_t place_in(std::vector<T>& list, T value) {
   return place;
 }
 
+std::optional<std::size_t> find_sounds(std::span<const AsRun> rows, const AsRun& like) {
+  for (std::size_t place = 0; like.sound_levels > 0 && place < rows.size(); ++place) {
+    if (std::ranges::equal(rows[place].sounds(), like.sounds())) return place;
+  }
+  return std::nullopt;
+}
+
 Buffer pack_rows(std::span<const AsRun> rows) {
   Packed packed;
+  if (!rows.empty()) packed.base = {rows[0].time, rows[0].id.sequence, rows[0].volume, rows[0].number};
   for (AsRun row : rows) {
+    const std::optional<std::size_t> sounds_of = find_sounds(rows.first(packed.rows.size()), row);
+    if (sounds_of) row.sources.resize(row.cameras().size());
+    toggle(row, packed.base);
     std::vector<std::uint32_t> names{place_in(packed.names, std::exchange(row.output, {})),
                                      place_in(packed.names, {Id{}, std::exchange(row.operator_name, {})}),
                                      place_in(packed.names, {Id{}, std::exchange(row.id.sender, {})})};
     for (NameOfTheDay& source : std::exchange(row.sources, {}))
       names.push_back(place_in(packed.names, std::move(source)));
     const std::size_t production = place_in(packed.productions, std::exchange(row.production, {}));
-    packed.rows.push_back({std::move(row), production, std::move(names)});
+    packed.rows.push_back({std::move(row), production, std::move(names), sounds_of});
   }
   return encode(packed);
 }
@@ -59,7 +87,7 @@ Buffer pack_rows(std::span<const AsRun> rows) {
 std::vector<AsRun> unpack_rows(Bytes bytes) {
   Packed packed = decode<Packed>(bytes).value_or(Packed());
   std::vector<AsRun> rows;
-  for (auto& [row, production, names] : packed.rows) {
+  for (auto& [row, production, names, sounds_of] : packed.rows) {
     if (production >= packed.productions.size() || names.size() < Packed::kNamesBeforeSources ||
         std::ranges::max(names) >= packed.names.size())
       continue;
@@ -69,7 +97,14 @@ std::vector<AsRun> unpack_rows(Bytes bytes) {
     row.id.sender = packed.names[names[2]].name;
     for (const std::uint32_t source : std::span(names).subspan(Packed::kNamesBeforeSources))
       row.sources.push_back(packed.names[source]);
-    if (is_well_formed(row)) rows.push_back(std::move(row));
+    if (sounds_of) {
+      if (*sounds_of >= packed.rows.size()) continue;
+      const AsRun& earlier = packed.rows[*sounds_of].nameless;
+      if (&earlier == &row || earlier.sound_levels > earlier.sources.size()) continue;
+      std::ranges::copy(earlier.sounds(), std::back_inserter(row.sources));
+    }
+    toggle(row, packed.base);
+    if (is_well_formed(row)) rows.push_back(row);
   }
   return rows;
 }

@@ -152,7 +152,7 @@ TEST(WaitingRows, FiftyThousandWithManySoundLevelsFitTheirRoomAndAreReadBack) {
     bytes += record.size();
     records.put(name, record, {});
   }
-  EXPECT_LT(bytes, 6 << 20) << "of the 8 MiB that they may take";
+  EXPECT_LT(bytes / rows.size(), 50);
   EXPECT_TRUE(waiting_rows(records) == rows);
 }
 

@@ -430,7 +430,7 @@ TEST_F(PastProduction, IsNotVouchedForByTheFirstRouterToDropIt) {
                 .result,
             Result::kAck);
   for (const Id router : std::span(early.routers).last(2)) studio.cluster.disk(router).holds_up_reads = true;
-  studio.world.run_for(3s);
+  studio.world.run_for(2s);  // An answer may be that far behind.
   expect_doubted(studio, "early");
   for (const Id router : early.routers) studio.cluster.disk(router).holds_up_reads = false;
   reload(studio, without);
@@ -563,6 +563,13 @@ TEST_F(MovedProduction, ThatWentBackOnTheSameDayIsMissedUntilItIsCopiedAgain) {
   restart_on(moved);
   kill_its_routers();
   EXPECT_THAT(missing(), IsEmpty());
+
+  std::vector<std::string> routers;
+  for (const Id router : moved->productions.at(early.id).routers) routers.push_back(moved->name_of(router));
+  restart(studio, routers, moved);
+  for (const std::string hub : {"a", "b"}) restart_desk(studio, hub, moved, false);
+  studio.world.run_for(20s);
+  EXPECT_THAT(missing(), IsEmpty()) << "the copy lasts";
 }
 
 TEST_F(MovedProduction, ThatWentBackWhileItsNewRoutersWereOffIsNotMissed) {

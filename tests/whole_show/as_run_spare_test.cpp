@@ -39,6 +39,14 @@ class SpareDisk : public testing::Test {
     start_in_another_show(studio, "a/r3");
     studio.world.run_for(40s);
   }
+  /// All three come back together, the third still in its rehearsal's show.
+  void cut_the_power() {
+    for (const std::string& router : kRouters) kill(studio, router);
+    studio.world.run_for(1s);
+    for (const std::string& router : std::span(kRouters).first(2)) start(studio, router, studio.show);
+    start_in_another_show(studio, "a/r3");
+    studio.world.run_for(40s);
+  }
   std::vector<std::string> operators() {
     const AsRunResult log = fetch(studio, {});
     EXPECT_EQ(log.failure, "");
@@ -48,9 +56,9 @@ class SpareDisk : public testing::Test {
     }
     return names;
   }
-  bool is_alarmed(const std::string& router) {
+  bool is_alarmed(const std::string& router, const std::string& kind = "other_show") {
     Machine& machine = studio.cluster.machine(id_of(router));
-    return std::ranges::count(machine.node()->status(machine.now()).alarms, "other_show", &Alarm::kind) > 0;
+    return std::ranges::count(machine.node()->status(machine.now()).alarms, kind, &Alarm::kind) > 0;
   }
 
   Studio studio;
@@ -61,6 +69,10 @@ TEST_F(SpareDisk, ARehearsalsCutsStayOutOfTheLogOfARunningShow) {
   cut("carla", 3);
   EXPECT_THAT(operators(), ElementsAre("anna", "carla"));
   EXPECT_TRUE(is_alarmed("a/r3"));
+  EXPECT_FALSE(is_alarmed("a/r1", "as_run_failing"));
+
+  cut_the_power();
+  EXPECT_THAT(operators(), ElementsAre("anna", "carla")) << "after a power cut";
   EXPECT_EQ(cuts_of(studio, "a/r3").at(0).operator_name, "bob") << "nothing is deleted";
   replace_disk(studio, "a/r3", studio.show);
   EXPECT_THAT(operators(), ElementsAre("anna", "carla"));
@@ -69,8 +81,7 @@ TEST_F(SpareDisk, ARehearsalsCutsStayOutOfTheLogOfARunningShow) {
 
 TEST_F(SpareDisk, ARehearsalsCutsStayOutOfTheLogAtAColdStart) {
   leave_a_rehearsal_on_the_third();
-  restart(studio, std::span(kRouters).first(2), studio.show);
-  studio.world.run_for(40s);
+  cut_the_power();
   EXPECT_THAT(operators(), ElementsAre("anna"));
 }
 

@@ -62,7 +62,7 @@ bool Checker::released(const Ledger& ledger, const Command& command, const Comma
                        const Remembered& answer) {
   const auto [known, fresh] = answer_index_.try_emplace(key.id.sequence, answers_.size());
   if (!fresh) {
-    if (same(answers_[known->second].answer, answer)) return false;
+    if (has_forked_ || same(answers_[known->second].answer, answer)) return false;
     throw Violation(fmt::format("one answer: command {} has two", key.id.sequence));
   }
   const Take& take = std::get<Take>(command.action);
@@ -71,11 +71,13 @@ bool Checker::released(const Ledger& ledger, const Command& command, const Comma
     throw Violation(fmt::format("honest answers: command {} got frame {}", key.id.sequence, answer.frame));
   }
   answers_.push_back({ledger.generation, key, take.changes, answer});
-  if (opening_ && ledger.generation < opening_->generation) require_answer(*opening_, answers_.back());
+  if (!has_forked_ && opening_ && ledger.generation < opening_->generation)
+    require_answer(*opening_, answers_.back());
   return true;
 }
 
 void Checker::joined(const Ledger& ledger) {
+  has_forked_ |= may_fork_.contains(ledger.generation);
   const PerMember<Id> routers = ledger.state.seats.routers();
   const std::set<Id> before = std::exchange(seated_, {routers.begin(), routers.end()});
   moves_ += !before.empty() && before != seated_ ? 1 : 0;
@@ -93,10 +95,12 @@ void Checker::require_answer(const Ledger& ledger, const Released& owed) {
 }
 
 void Checker::require_answers(const Ledger& ledger, std::size_t count) const {
+  if (has_forked_) return;
   for (std::size_t index = forgiven_; index < count; ++index) require_answer(ledger, answers_[index]);
 }
 
 void Checker::require_honest_airings() const {
+  if (has_forked_) return;
   std::map<std::pair<Id, FrameNumber>, const Released*> acknowledged;
   for (const Released& each : std::span(answers_).subspan(forgiven_)) {
     if (each.answer.result != Result::kAck) continue;

@@ -33,6 +33,10 @@ class Checker {
 
   /// After an order, or a fault that is not covered: the answers so far need not last.
   void forgive_losses() { forgiven_ = answers_.size(); }
+  /// If that generation ever opens, there are two histories, and either may prevail. From then on only
+  /// agreement within each generation and progress are judged.
+  void allow_fork(const Generation& generation) { may_fork_.insert(generation); }
+  bool has_forked() const { return has_forked_; }
   std::size_t answers() const { return answers_.size(); }
   std::uint64_t starts_on_two() const { return starts_on_two_; }
   std::uint64_t moves() const { return moves_; }
@@ -77,6 +81,8 @@ class Checker {
   std::map<Generation, Histories> generations_;
   std::vector<Released> answers_;
   std::size_t forgiven_ = 0;
+  std::set<Generation> may_fork_;
+  bool has_forked_ = false;
   std::map<std::uint64_t, std::size_t> answer_index_;  ///< By sequence number.
   std::set<Airing> airings_;
   std::uint64_t starts_on_two_ = 0;

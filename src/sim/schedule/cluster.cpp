@@ -77,7 +77,8 @@ ProcessPtr Cluster::start(int member, Disk disk) {
                                      .batch_for = batch},
                          *process->disk);
   process->life = process->logic->life();
-  if (rolled_back_.contains(process->disk)) misled_processes_.insert(process->life.process);
+  process->knowledge = knowledge_of(process->disk);
+  started_on_[process->life.process] = {member, process->disk};
   ++milestones_;
   return process;
 }
@@ -113,12 +114,21 @@ std::vector<Packet> Cluster::poll(Process& process) {
     ++traffic_.saves;
     traffic_.saved_bytes += encode(*effects.save).size();
     process.saving_joined = effects.save->snapshot ? process.joined : std::nullopt;
+    process.saving_knowledge = process.knowledge;
+    process.saving_knowledge.promised = effects.save->papers.number;
+    if (effects.save->snapshot || !effects.save->ticks.empty()) {
+      process.saving_knowledge.saved = process.logic->ledger().point();
+      process.saving_knowledge.is_put_back = false;
+    }
     process.saving = std::move(effects.save);
   }
   std::vector<Packet> packets;
   for (const Report& report : effects.reports) {
     checker_.sent(report);
-    packets.push_back({process.member, member_of(report.to), ++step_, encode(report), is_misled(report)});
+    packets.push_back({process.member, member_of(report.to), ++step_, encode(report),
+                       process.logic->ledger().point(), process.knowledge.saved});
+    if (report.standing.starting && report.standing.starting->proposal)
+      judge_proposal(*report.standing.starting->proposal);
     if (report.standing.starting) last_asked_[process.member][process.disk] = step_;
     ++traffic_.reports;
     traffic_.report_bytes += packets.back().bytes.size();
@@ -126,12 +136,23 @@ std::vector<Packet> Cluster::poll(Process& process) {
   return packets;
 }
 
-bool Cluster::is_misled(const Report& report) const {
-  if (!report.standing.starting || !report.standing.starting->proposal) return false;
-  const PerMember<Life>& lives = report.standing.starting->proposal->lives;
-  return std::ranges::count(lives, kNoLife) > 0 && std::ranges::any_of(lives, [&](const Life& life) {
-           return misled_processes_.contains(life.process);
-         });
+Knowledge& Cluster::knowledge_of(const Disk& disk) {
+  if (!knowledge_.contains(disk)) knowledge_[disk] = Knowledge::of(*disk);
+  return knowledge_[disk];
+}
+
+void Cluster::judge_proposal(const Proposal& proposal) {
+  if (!proposed_.insert(proposal.generation).second) return;
+  std::vector<std::pair<int, Disk>> founders;
+  for (const Life& life : proposal.lives) {
+    if (life != kNoLife) founders.push_back(started_on_.at(life.process));
+  }
+  const auto misleads = [&](const auto& one, const auto& other) {
+    return is_unseen_rollback(one.first, knowledge_of(one.second), furthest_[one.first],
+                              knowledge_of(other.second));
+  };
+  if (founders.size() == 2 && (misleads(founders[0], founders[1]) || misleads(founders[1], founders[0])))
+    checker_.allow_fork(proposal.generation);
 }
 
 bool Cluster::is_challenged(int member) const {
@@ -143,6 +164,15 @@ bool Cluster::is_challenged(int member) const {
 void Cluster::deliver(const Packet& packet, Process& process) {
   const Report report = decode<Report>(packet.bytes).value();
   process.logic->receive(now_, node_of(packet.from), report);
+  const Ledger& ledger = process.logic->ledger();
+  process.knowledge.heard = std::max(process.knowledge.heard, packet.reached);
+  if (process.logic->joined() && !report.standing.starting &&
+      report.standing.generation == ledger.generation &&
+      packet.saved.generation == ledger.generation.number &&
+      ledger.state.seats.place_of(report.standing.life)) {
+    Point& seen = process.knowledge.peers_saved[packet.from];
+    seen = std::max(seen, packet.saved);
+  }
   if (process.logic->counters().bad_reports > 0) throw Violation("progress: a true report was taken for bad");
   observe(process);
 }
@@ -151,14 +181,18 @@ void Cluster::finish_save(Process& process) {
   if (!process.saving) return;
   process.disk->add(*std::exchange(process.saving, std::nullopt));
   process.logic->saved();
+  const Knowledge& saved = knowledge_[process.disk] = process.saving_knowledge;
+  process.knowledge.saved = saved.saved;
+  process.knowledge.is_put_back = saved.is_put_back;
+  Knowledge& furthest = furthest_[process.member];
+  furthest.saved = std::max(furthest.saved, saved.saved);
+  furthest.promised = std::max(furthest.promised, saved.promised);
   if (process.saving_joined) settle(process, *process.saving_joined);
   std::vector<Stored>& past = past_disks_[process.member];
   (past.size() < kPastDisks ? past.emplace_back() : past[1 + chance_.below(kPastDisks - 1)]) = *process.disk;
 }
 
 void Cluster::settle(const Process& process, Step joined) {
-  rolled_back_.erase(process.disk);
-  misled_processes_.erase(process.life.process);
   if (joined <= homes_[process.member].joined) return;
   homes_[process.member] = {joined, process.disk};
   ++milestones_;
@@ -168,12 +202,13 @@ void Cluster::observe(Process& process) {
   const Member& logic = *process.logic;
   if (logic.in_dispute() || logic.counters().divergences > 0)
     throw Violation("progress: routers that agree think that they differ");
+  process.knowledge.heard = std::max(process.knowledge.heard, logic.ledger().point());
   if (std::exchange(process.life, logic.life()) != process.life) process.life_began = ++step_;
   if (std::exchange(process.joins, logic.counters().joins) != process.joins) {
     process.joined = process.life_began;
     process.seen_changed = process.seen_committed = process.seen_durable = kNoTick;
-    checker_.require_answers(logic.ledger(), process.owed);
     checker_.joined(logic.ledger());
+    checker_.require_answers(logic.ledger(), process.owed);
     ++milestones_;
   }
   if (logic.joined() && process.seen_committed != logic.committed()) {

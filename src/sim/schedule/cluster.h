@@ -3,6 +3,7 @@
 
 #include "impairment/chance.h"
 #include "sim/schedule/checker.h"
+#include "sim/schedule/rollbacks.h"
 
 namespace framelock::schedule::sim {
 
@@ -23,9 +24,8 @@ struct Packet {
   int to = 0;
   Step sent = 0;
   Buffer bytes;
-  /// It proposes that two routers start alone, one of them on a disk that has been rolled back unseen. That
-  /// is the limit of the promise, so it is never delivered.
-  bool is_misled = false;
+  Point reached;  ///< By its sender.
+  Point saved;
 };
 
 /// One process of one router: the production's member, and the least of a router around it.
@@ -53,6 +53,8 @@ struct Process {
   std::size_t owed = 0;        ///< The answers that had been released when it started.
   std::optional<Step> joined;  ///< When the life began in which it last joined.
   std::optional<Step> saving_joined;
+  Knowledge knowledge;
+  Knowledge saving_knowledge;
   Life life;
   Step life_began = 0;
   std::uint64_t joins = 0;
@@ -104,8 +106,8 @@ class Cluster {
 
   const std::vector<ProcessPtr>& processes() const { return processes_; }
   ProcessPtr start(int member, Disk disk);
-  /// Nothing on it shows that it has been put back. It counts as such until it has saved a generation.
-  void note_rollback(const Disk& disk) { rolled_back_.insert(disk); }
+  /// Nothing on it shows that it has been put back.
+  void note_rollback(const Disk& disk) { knowledge_of(disk).is_put_back = true; }
   /// A save that was under way is lost.
   void kill(const ProcessPtr& process);
   std::vector<Packet> poll(Process& process);
@@ -150,7 +152,8 @@ class Cluster {
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;
   void tend_era(Process& process);
-  bool is_misled(const Report& report) const;
+  Knowledge& knowledge_of(const Disk& disk);
+  void judge_proposal(const Proposal& proposal);
   void observe(Process& process);
   void release_answers(Process& process);
   void settle(const Process& process, Step joined);
@@ -171,8 +174,10 @@ class Cluster {
   std::vector<ProcessPtr> processes_;
   MemberCounters of_the_dead_;
   Traffic traffic_;
-  std::set<Disk> rolled_back_;
-  std::set<std::uint64_t> misled_processes_;
+  std::map<Disk, Knowledge> knowledge_;
+  PerRouter<Knowledge> furthest_;
+  std::map<std::uint64_t, std::pair<int, Disk>> started_on_;  ///< Each process's member and disk.
+  std::set<Generation> proposed_;
   PerRouter<std::map<Disk, Step>> last_asked_;
   PerRouter<Home> homes_;
   PerRouter<std::vector<Stored>> past_disks_;

@@ -62,7 +62,7 @@ void FaultInjector::start_spoiled(int member, bool is_in_place) {
   if (is_in_place && std::ranges::none_of(cluster_.processes(), is_twin) && chance_.happens(0.7)) {
     cluster_.note_rollback(disk);
   } else {
-    disk->papers.drop_tickets();
+    disk->is_copy = true;
   }
   cluster_.start(member, disk);
 }
@@ -93,7 +93,7 @@ void FaultInjector::cause(Mishap mishap, const ProcessPtr& victim) {
 }
 
 void FaultInjector::deliver(const Packet& packet, const ProcessPtr& process) {
-  if (!process->alive || process->member != packet.to || packet.is_misled) return;
+  if (!process->alive || process->member != packet.to) return;
   cluster_.deliver(packet, *process);
   if (process->logic->replaced()) crash(process, restarts_replaced_);
 }
@@ -105,7 +105,6 @@ void FaultInjector::converse(const std::vector<ProcessPtr>& group, Hitch hitch) 
         hitch == Hitch::kDisksStalled || (hitch == Hitch::kLastsDiskStalled && sender == group.back());
     if (!is_stalled) cluster_.finish_save(*sender);
     for (Packet& packet : cluster_.poll(*sender)) {
-      if (packet.is_misled && sender->alive) crash(sender, true);
       if (hitch == Hitch::kLedgersLost || (hitch == Hitch::kFirstsLedgersLost && sender == group.front()))
         lose_ledger(packet);
       for (const ProcessPtr& recipient : group) deliver(packet, recipient);

@@ -250,6 +250,8 @@ class Match {
 
 RunCounts run_match(std::uint64_t seed) { return Match(seed).run(); }
 
+RunCounts run_rising_lead(std::uint64_t seed) { return Match(seed, Fault::kLongerLead).run(); }
+
 RunCounts run_odd_match(std::uint64_t seed) { return Match(seed, Fault::kOddTiming).run(); }
 
 }  // namespace framelock::schedule::sim

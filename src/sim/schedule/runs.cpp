@@ -4,9 +4,13 @@ namespace framelock::schedule::sim {
 
 RunCounts RunCounts::of(const Cluster& cluster) {
   const MemberCounters counters = cluster.counters();
-  return {
-      cluster.checker().answers(),       counters.joins,           counters.freezes, counters.ledgers_loaded,
-      cluster.checker().starts_on_two(), cluster.checker().moves()};
+  return {cluster.checker().answers(),
+          counters.joins,
+          counters.freezes,
+          counters.ledgers_loaded,
+          cluster.checker().starts_on_two(),
+          cluster.checker().moves(),
+          cluster.checker().has_forked() ? 1U : 0U};
 }
 
 void RunCounts::add(const RunCounts& other) {
@@ -16,6 +20,7 @@ void RunCounts::add(const RunCounts& other) {
   ledgers_loaded += other.ledgers_loaded;
   starts_on_two += other.starts_on_two;
   moves += other.moves;
+  forks += other.forks;
   leased_frames += other.leased_frames;
   quick_cuts += other.quick_cuts;
   least_slack = std::min(least_slack, other.least_slack);

@@ -13,7 +13,8 @@ struct RunCounts {
   std::uint64_t freezes = 0;
   std::uint64_t ledgers_loaded = 0;
   std::uint64_t starts_on_two = 0;
-  std::uint64_t moves = 0;          ///< Of a seat to another router.
+  std::uint64_t moves = 0;  ///< Of a seat to another router.
+  std::uint64_t forks = 0;  ///< Runs in which two routers started on a rollback that they could not see.
   std::uint64_t leased_frames = 0;  ///< Played before their tick was committed.
   std::uint64_t quick_cuts = 0;
   Duration least_slack =
@@ -41,6 +42,8 @@ RunCounts run_match(std::uint64_t seed);
 /// A match in which one router closes its slots at other times, as by another clock, delay or slack. That
 /// must also put off no command.
 RunCounts run_odd_match(std::uint64_t seed);
+/// A match in which the lead rises, and each router learns of that at another time.
+RunCounts run_rising_lead(std::uint64_t seed);
 
 /// Messages about leases are lost, late or copied, receivers restart, and no one has a clock. No frame that
 /// is played may differ from what is decided in the end.

@@ -18,6 +18,7 @@ namespace {
 //   AB#   as AB+, for longer than vouching allows
 //   AB$   as AB+, but every ledger is lost            A1   one turn
 //   =A    its disk is backed up         <A   restarts on that backup, which shows no sign of it
+//   &A    restarts on that backup, which is seen to be a copy
 constexpr std::array kStories = {
     // A zombie lets in a router that never heard of its replacement.
     "ABC 0A AB !B aBC aBC+ AC aB+ BC AC aB+ AC+",
@@ -51,6 +52,8 @@ constexpr std::array kStories = {
     "ABC =A AC+ <A !B AB AB AB AB+",
     // A disk is lost after the era has recorded its ticket, and before the era has run.
     "ABC 0A -a !B !C ABC ABC+",
+    // A copy from just when its partner left would be vouched for, if it kept its ticket.
+    "ABC ABC+ ABC =A AC+ &A !B AB AB AB AB+",
 };
 
 constexpr int kLeapTicks = 40;
@@ -89,7 +92,8 @@ class Story {
       injector_.crash(cast.front(), scene[0] == '!');
     } else if (scene[0] == '=') {
       backups_[member] = *cast.front()->disk;
-    } else if (scene[0] == '<') {
+    } else if (scene[0] == '<' || scene[0] == '&') {
+      backups_[member].is_copy = scene[0] == '&';
       cluster_.kill(cast.front());
       cluster_.start(member, std::make_shared<Stored>(backups_[member]));
     } else if (scene[0] == '*') {
