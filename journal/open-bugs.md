@@ -6,6 +6,7 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | schedules and logs | test |
 | --- | --- |
 | A disk put back to when its partner dropped out | `Starts.KnownBug*` |
+| A power cut and a lost disk as a seat changes hands | `MovesOffAir.KnownBug*`. The mend is for the newcomer to save a ticket before the claim |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal's store at the upgrade | `KnownBug.ARehearsalThatBegan*`. `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost |

@@ -51,9 +51,12 @@ void AsRunLog::follow(const Production& production, const ScheduleState& state, 
 
 void AsRunLog::join(const Production& production, const LogNumbers& log) {
   unstarted_.erase(production.name);
-  for (const VolumeHead& head : std::span(log.volumes).first(log.volumes.size() - 1)) {
+  for (std::size_t next = 1; next < log.volumes.size(); ++next) {
+    const VolumeHead& head = log.volumes[next - 1];
+    const bool has_ended = log.volumes[next].previous != kUnknownVolume;
     const Volume* known = lookup(volumes_.all(), head.id);
-    volumes_.learn({head, production.name, known != nullptr ? known->routers : production.routers, true});
+    volumes_.learn(
+        {head, production.name, known != nullptr ? known->routers : production.routers, has_ended});
   }
   next_review_ = MonoTime::min();
 }

@@ -10,14 +10,18 @@ constexpr Duration kUpToDateWithin = 2s;
 /// When a volume that has not been seen to end must have ended.
 ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
   ShowTime end = kEndOfTime;
+  const VolumeHead* next_of_its_root = nullptr;
   for (const auto& [id, later] : volumes) {
     if (later.production != volume.production || later.head.started <= volume.head.started ||
         later.head.wind_back)
       continue;
-    // A generation that the schedule has passed over answered nothing.
-    end = std::min(end, later.head.root == volume.head.root ? ShowTime() : later.head.started);
+    end = std::min(end, later.head.started);
+    if (later.head.root == volume.head.root &&
+        (next_of_its_root == nullptr || later.head.started < next_of_its_root->started))
+      next_of_its_root = &later.head;
   }
-  return end;
+  // A generation that the schedule has passed over answered nothing, unless it took an order to pass it.
+  return next_of_its_root != nullptr && next_of_its_root->previous != kUnknownVolume ? ShowTime() : end;
 }
 
 bool has_previous(const Volumes& volumes, const Volume& volume) {

@@ -1,4 +1,6 @@
 // Seats that change hands: moves, spares, and orders off routers that have gone (docs/moves.md).
+#include <gtest/gtest-spi.h>
+
 #include "changes.h"
 #include "node/seatings.h"
 #include "show/seats.h"
@@ -572,6 +574,50 @@ TEST_F(MovesOffAir, ByAnOrderStartFromTheOneOldRouterThatIsLeft) {
   EXPECT_THAT(alarms(studio, "a/r3", "start_needs_order"), HasSubstr("may lose its last"));
   order();
   await_seats({"a/r3", "a/r5", "a/r6"});
+  expect_schedule_kept();
+}
+
+TEST_F(MovesOffAir, ByAnOrderFromARouterThatLaggedLeaveTheLogInDoubtUntilAnotherIsBack) {
+  isolate(studio, {"a/r3"}, 5s);
+  studio.world.run_for(1s);
+  const Answer take = studio.press(Take{to(2)});
+  ASSERT_EQ(take.result, Result::kAck);
+  cuts.push_back(take.frame);
+  studio.world.run_for(1s);
+  stop(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(10s);
+  apply(on(kOthers));
+  order();
+  const FrameNumber since = cuts.emplace_back(studio.press(Take{to(1)}).frame);
+  await_seats(kOthers);
+  EXPECT_EQ(studio.as_run(0, 1000), std::nullopt);
+  EXPECT_THAT(studio.as_run(since, 1000), testing::Optional(testing::SizeIs(1)));
+  restart(studio, kOthers);
+  studio.world.run_for(5s);
+  EXPECT_EQ(studio.as_run(0, 1000), std::nullopt) << "after a power cut";
+  start(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(35s);
+  EXPECT_EQ(logged(), cuts);
+}
+
+/// The stayers have saved the claim, which voids the leaver's ticket, and the newcomer has yet to save its
+/// own.
+TEST_F(MovesOffAir, KnownBugNeedNoOrderIfThePowerAndAStayersDiskGoAsASeatChangesHands) {
+  begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
+  const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
+  for (int step = 0; step < 20'000 && !is_among(seatings.of(kHome).routers, id_of("a/r4")); ++step)
+    studio.world.run_for(1ms);
+  Disk& newcomers = studio.cluster.disk(id_of("a/r4"));
+  newcomers.holds_up_schedules = true;
+  studio.world.run_for(100ms);
+  stop(studio, everyone());
+  newcomers.crash();
+  newcomers.holds_up_schedules = false;
+  studio.cluster.disk(id_of("a/r2")).contents.schedules.clear();
+  start(studio, everyone());
+  studio.world.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4"), "nothing");
+  order();
   expect_schedule_kept();
 }
 

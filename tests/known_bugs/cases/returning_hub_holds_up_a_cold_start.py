@@ -9,7 +9,7 @@ import time
 
 from connectors_rig import CONTROL, text_of
 from operator_rig import Plant, place
-from rig import API, at, expect, finish, wait_for
+from rig import API, at, expect, finish
 
 H, G = ([f"{hub}/r{number}" for number in (1, 2, 3)] for hub in "hg")
 OTHERS = ["v", "g/receiver", "g/desk"]
