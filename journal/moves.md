@@ -56,3 +56,9 @@ That needs no desk to have seen the old routers. The plan was then to delete the
 - A router that is wanted but has no seat, such as one that a spare has replaced, reports to the three on every tick.
 - Each change of seat copies the show, stills included, on every node's control thread. That has not been timed on a large show.
 - Three old routers that are all put back to disks from before a move, unseen, and reach no other router as they start, found a generation that outranks the real one. That is three bad disks.
+
+## The log after an order from a router that lagged
+
+A tester found that it passed for whole without the cuts that the other two had acknowledged, since a router took every inherited volume to have ended.
+The volume that an order begins now has an unknown `previous`, so the one before it ends only by the word of its own routers. A field of its own
+would have said that more plainly, and changed the store's format on the day of the release.

@@ -86,6 +86,7 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [passed](failing-seeds.md#sweeps-for-300), with no mend. At `5adae3b4` seed 26 fails: one of the eight pictures that try the standby never came |
 | Cold cuts of 227 and 238 ms, in `cold-cuts` 37 at 20 Mbit/s | Not tried. One of 464 ms was [traced to a burst](failing-seeds.md#sweeps-for-300) |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
+| Three routers never resume once all faults have stopped: two stay joined and do not vote, and the third has left | `schedule_sim storm 1 12686`, the first failure of 12,687 seeds. Not traced |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
 
 ## What the tests cannot see

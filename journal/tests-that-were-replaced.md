@@ -98,3 +98,13 @@ and kill whichever sends. The second hears the camera 4 ms later, so it puts eac
 - A pause of 30 ms leaves it 18 ms out, and not 38. That is a slip with 1 s of patience and 3 s of notice, so its one repeat comes after 4.2 s. Led by the first, it is a jump, and costs seven after 1.2 s. It misses the old limit of 4 s, is not mended, and is a known bug.
 
 `CameraRemoval.CoversAFormat*` is back, and `TwinContent.OfTwoRoutersStills*` expects `stills_differ`.
+
+## Rows 5, 6, 8, 9 and 14, since
+
+| | what was done | what is still weaker |
+| --- | --- | --- |
+| 5 | Every proposal is delivered. `sim/schedule/rollbacks` keeps its own account of what each disk could know, and excuses only the start that the design gives up. With vouching switched off, the storm fails at seed 511 | After an excused start, in 6 runs of 10,000, only agreement and progress are judged |
+| 6 | The wait is the 2 s that are promised | The release doubted at once |
+| 8 | The new routers and the desks restart after the copy. Both `SpareDisk` tests cut the power of all three | a/r1 must not raise `as_run_failing`, as before. It does raise the new `other_show` |
+| 9 | The three mutants are back and caught, the copy by a story of its own. The search has 60 matches again, and `schedule_sim rise` catches `hasty-after-lead-rises` at seed 0 | |
+| 14 | 50 bytes a row again. Rows share their sounds and the high bits of their numbers | |
