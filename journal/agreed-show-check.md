@@ -110,3 +110,15 @@ They are numbered in the order in which they were found.
 - Find 5's first script booked without a pause, and lost nothing in four runs. The leaver probably had no turn to save the claim, since saves are 30 ms apart. It now pauses for 150 ms.
 - With two routers stopped for 4 s, commands pressed in the first 0.3 s were acknowledged afterwards, which looked like a failure to expire. They had been given ticks from the time of the press,
   and the lock among them did not undo a later unlock. Those pressed from 0.7 s on were refused.
+
+## What became of the finds
+
+The check has not been made again on these mends.
+
+| find | fate | shown by |
+| --- | --- | --- |
+| 1 | Mended. Only the catalogue says that a file is in force | Its script, and a `LiveApply` test |
+| 2, 3, 7 | Open, and in the README | Tests that are expected to fail, but none for 7 |
+| 4 | Mended while the old routers stay in the show with their disks. If they return empty or are removed, the doubt ends, and their cuts are missed unseen | Its script, and `MovesOffAir.ByAnOrderFromARouterThatLagged*` |
+| 5 | Mended. An era inherits the most advanced ledger of any router that is heard starting, seated or not, and waits until it has that ledger | `MovesOffAir.ByAnOrderKeepWhatOnlyTheLeaverHasSaved`, which fails without it. The script lost nothing in four runs, of which three needed the order |
+| 6 | `apply` and the manual now say that a machine may keep its own settings | A `LiveApply` test |

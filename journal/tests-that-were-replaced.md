@@ -110,3 +110,14 @@ and kill whichever sends. The second hears the camera 4 ms later, so it puts eac
 | 8 | The new routers and the desks restart after the copy. Both `SpareDisk` tests cut the power of all three | a/r1 must not raise `as_run_failing`, as before. It does raise the new `other_show` |
 | 9 | The three mutants are back and caught, the copy by a story of its own. The search has 60 matches again, and `schedule_sim rise` catches `hasty-after-lead-rises` at seed 0 | |
 | 14 | 50 bytes a row again. Rows share their sounds and the high bits of their numbers | |
+
+## The other rows, since
+
+Nobody but its author has read any of the tests that were restored.
+
+| | fate |
+| --- | --- |
+| 2 | The limit is 0.5 s again. Pictures wait 170 ms for a lease to end, and only cues wait longer |
+| 12 | The early case is back, and had been a real loss. It now holds up to 45 ms early, where the release allowed 200 |
+| 7, 11, 13, 17 | Restored as the table says. The product needed no change |
+| 3, 4, 16, 18 | As they were. The witness must still be made one that the show's own load cannot set off, and that excuses only as long as it measured |
