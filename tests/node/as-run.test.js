@@ -125,7 +125,8 @@ describe("the as-run log, after a rename", () => {
     };
     const count = async () => (await show.call("/v1/as-run?camera=v1/goal")).body.cuts?.length;
     await show.write({ productions: WORLD }).up();
-    await show.take("world/out1", ["v1/cam4"]);
+    const first = await show.take("world/out1", ["v1/cam4"]);
+    assert.equal(first.result, "ack", first.reason);
     await eventually(async () => (await show.call("/v1/as-run")).body.cuts?.length === 1);
     await reload(`cameras = 3\ncamera = [{ name = "goal", id = "cam4" }]`, "v1/goal");
     await eventually(

@@ -69,11 +69,13 @@ describe("a camera that is on air", () => {
     await pictureMoves();
   });
 
-  test("is removed when the whole show starts without it, under an alarm", async () => {
+  test("is removed when the whole show starts without it, by a cut that is logged", async () => {
     await Promise.all([...show.roles.keys()].map((name) => show.stop(name)));
     await show.up();
-    await eventually(async () => (await raising("camera_removed")).length === ROUTERS.length);
-    await show.take("world/out1", ["v1/cam1"]);
+    const lastCut = async () => (await show.call("/v1/as-run")).body.cuts?.at(-1);
+    await eventually(async () => (await lastCut())?.operator === "show file");
+    assert.deepEqual((await lastCut()).cameras, ["v1/cam1"]);
+    assert.equal((await show.call("/v1/show")).body.cameras.length, 3);
     await pictureMoves();
     assert.deepEqual([await raising("show_refused"), await raising("camera_removed")], [[], []]);
   });

@@ -720,6 +720,18 @@ TEST_F(Spares, BringTheirDisksToAnOrder) {
   expect_schedule_kept();
 }
 
+TEST_F(Spares, MakeUpTheTwoThatAnOrderNeeds) {
+  lose_first_router();
+  booking = book(studio, to(2), 3h);
+  stop(studio, with_spare);
+  studio.cluster.disk(id_of("a/r2")).contents.schedules.erase(kHome);
+  start(studio, {"a/r2", "a/r4"});
+  studio.world.run_for(8s);
+  EXPECT_FALSE(studio.view().live);
+  order();
+  expect_schedule_kept();
+}
+
 TEST(SparesInAnotherHub, ServeOnlyIfTheFileNamesThem) {
   Stage stage(3, 3);
   const Names spread{"a/r1", "a/r2", "b/r1"};
