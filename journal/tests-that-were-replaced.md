@@ -121,3 +121,6 @@ Nobody but its author has read any of the tests that were restored.
 | 12 | The early case is back, and had been a real loss. It now holds up to 45 ms early, where the release allowed 200 |
 | 7, 11, 13, 17 | Restored as the table says. The product needed no change |
 | 3, 4, 16, 18 | As they were. The witness must still be made one that the show's own load cannot set off, and that excuses only as long as it measured |
+
+`Desk.Changes` waited for `camera_removed` after a start without the camera on air, and then cut away by hand. The schedule now cuts away by itself, so that alarm lasts a moment, and the test missed it once under TSan.
+It now requires that cut in the log, with the camera gone, the picture moving and no alarm left.

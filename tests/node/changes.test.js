@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import fs from "node:fs";
 import { after, before, describe, test } from "node:test";
-import { eventually, ROUTERS, Show } from "./show.js";
+import { eventually, Show } from "./show.js";
 
 describe("a camera that is on air", () => {
   const show = new Show();
