@@ -113,8 +113,6 @@ and kill whichever sends. The second hears the camera 4 ms later, so it puts eac
 
 ## The other rows, since
 
-Nobody but its author has read any of the tests that were restored.
-
 | | fate |
 | --- | --- |
 | 2 | The limit is 0.5 s again. Pictures wait 170 ms for a lease to end, and only cues wait longer |
@@ -124,3 +122,15 @@ Nobody but its author has read any of the tests that were restored.
 
 `Desk.Changes` waited for `camera_removed` after a start without the camera on air, and then cut away by hand. The schedule now cuts away by itself, so that alarm lasts a moment, and the test missed it once under TSan.
 It now requires that cut in the log, with the camera gone, the picture moving and no alarm left.
+
+## The restored tests, read again
+
+Someone who wrote none of them found rows 2, 7, 9, 10, 12 to 15 and 17 as strict as before. The rest:
+
+| | what is still weaker |
+| --- | --- |
+| 1 | Three tests still faulted g1, though g2 now led. They now plug g2 in later, and assert that g1 leads, as it did in the release |
+| 5 | Nothing checks that the third router was unheard in an excused start, and nothing bounds how many are excused |
+| 8 | a/r3 is checked for `other_show` in place of `as_run_failing`, and the foreign disk is met before the cold start |
+| 11 | Kills by the wall clock do not ensure the six mixes of old ledgers. The case of one own, one foreign and one empty disk is gone |
+| `Desk.Changes` | No test now expects `camera_removed` to be raised. The release had two |

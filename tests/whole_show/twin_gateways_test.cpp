@@ -259,7 +259,8 @@ TEST(TwinGateways, MakeUpForPacketsThatOneLoses) {
 }
 
 TEST(TwinGateways, AgreeAgainWhenTheCameraRestarts) {
-  FreeCameraShow show(fault("kill", "v1/g1", 29, 100));
+  FreeCameraShow show(fault("kill", "v1/g1", 29, 100), 1, "", 1);
+  ASSERT_EQ(show.lead(), 0);
   for (int restart = 0; restart < 10; ++restart) {
     show.restart_camera(restart * 103ms, restart % 2 == 0 ? show.ssrc : show.ssrc + 1);
     show.world.run_for(restart * 103ms + 800ms);
@@ -292,7 +293,8 @@ TEST_P(TwinGatewaysLedByEither, FollowAPauseThatTheTimestampsLeaveOut) {
 
 /// What airs once the camera's way to both twins has been 160 ms longer for a while.
 FreeCameraShow::Seen seen_after_a_delay(Duration lasting, const std::string& events = "") {
-  FreeCameraShow show(events);
+  FreeCameraShow show(events, 1, "", 1);
+  EXPECT_EQ(show.lead(), 0);
   for (CameraPort& port : show.ports) port.extra_delay += 160ms;
   show.world.run_for(lasting);
   for (CameraPort& port : show.ports) port.extra_delay -= 160ms;
@@ -410,7 +412,8 @@ TEST(TwinGateways, TheLeadPassesWhenItsFramesStopArrivingWhole) {
            {sick(R"(do = "delay", extra_ms = 300, one_way = true)"), 0},
            {sick(R"(do = "jitter", extra_ms = 400)"), 0}}) {
     SCOPED_TRACE(fmt::format("{} {}", event, loss));
-    FreeCameraShow show(event);
+    FreeCameraShow show(event, 1, "", 1);
+    ASSERT_EQ(show.lead(), 0);
     show.ports[1].ssrc_offset = 1;
     show.world.run_for(2s);
     show.ports[0].loss = loss;
