@@ -14,8 +14,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (int slot = 0; slot < 16; ++slot) {
     tick += reader.read<std::uint8_t>();
     const auto batch = reader.read<CommandBatch>();
-    if (apply_slot(state, tick, slot % 3, batch).size() != batch.commands.size() || !is_well_formed(state))
-      std::abort();
+    const std::size_t answers = apply_slot(state, tick, slot % 3, batch).size();
+    // Commands that another version has judged are passed over, to be offered again.
+    if (answers != (batch.version == state.adoption.version ? batch.commands.size() : 0)) std::abort();
+    if (!is_well_formed(state)) std::abort();
   }
   for (const auto& [id, output] : view_of(state, tick).outputs) {
     if (output.cut_at(tick).first != cut_in_force(state.outputs.at(id).cuts, tick)->first) std::abort();
