@@ -76,6 +76,7 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | what was seen | tried since, in the simulator unless it says otherwise |
 | --- | --- |
 | `Desk.AsRun`, under ASan on a very busy machine: the log of a new show never had exactly its first cut. The answer to that take was not kept | 80 such starts on real processes were right, 40 of them under ASan |
+| `Desk.AsRun`, under TSan beside a build: a new show took 5 s longer than usual, and its first search of the log was an error | 67 such starts under TSan were right. With routers stopped for 4 s at random, one of 52 gave a 503 that passed |
 | [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |

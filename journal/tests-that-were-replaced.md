@@ -134,3 +134,5 @@ Someone who wrote none of them found rows 2, 7, 9, 10, 12 to 15 and 17 as strict
 | 8 | a/r3 is checked for `other_show` in place of `as_run_failing`, and the foreign disk is met before the cold start |
 | 11 | Kills by the wall clock do not ensure the six mixes of old ledgers. The case of one own, one foreign and one empty disk is gone |
 | `Desk.Changes` | No test now expects `camera_removed` to be raised. The release had two |
+
+`fuzz.machine` required an answer to every command. The machine now passes over those that another version has judged, so it requires all answers or none, by the version. Nobody else has read that.
