@@ -76,12 +76,12 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | what was seen | tried since, in the simulator unless it says otherwise |
 | --- | --- |
 | `Desk.AsRun`, under ASan on a very busy machine: the log of a new show never had exactly its first cut. The answer to that take was not kept | 80 such starts on real processes were right, 40 of them under ASan |
-| `Desk.AsRun`, under TSan beside a build: a new show took 5 s longer than usual, and its first search of the log was an error | 67 such starts under TSan were right. With routers stopped for 4 s at random, one of 52 gave a 503 that passed |
+| `Desk.AsRun`, under TSan beside a build: a new show took 5 s longer than usual, and its first search of the log was an error | 67 such starts under TSan were right. With routers stopped for 4 s at random, 3 of 54 gave a 503 that passed |
 | [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | [A skipped frame](bug-drills-stall-each-other.md) after a router's restart, in `LiveDrill.BadRouters` | 12 live runs were clean |
-| ffmpeg's free sound was silent for a few frames in `LiveSlow/LiveLipSync`, on a loaded host, about at the cut that follows the router's kill | 3 live runs were clean. The gateways' counters were not kept |
+| A frame of sound is silent in `LiveSlow/LiveLipSync`, at 12 frames a second, just after a router's kill and a cut | It failed 3 of 11 live runs, all within a frame of one place, so load is not the cause. In one, the receiver counted a frame of sound as incomplete |
 | [One frame that neither twin receiver sent](independent-check.md#records-of-the-testers-own), as two routers came back from a power cut | Not tried |
 | [A desk said `absent`](independent-check.md#records-of-the-testers-own) of an output whose hub was cut off, and was airing its fallback still | Not tried |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
