@@ -26,6 +26,7 @@ The last column names what a later entry has replaced.
 | [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
 | [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
 | [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
+| [shedding-by-rank](shedding-by-rank.md) | A machine that is behind gives up whole flows, in one order that all nodes share. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
@@ -38,6 +39,10 @@ The last column names what a later entry has replaced.
 | [one-table](one-table.md) | A packet gets one frame or none, at either twin, and what a gateway cannot know. | |
 | [twins-keep-apart](twins-keep-apart.md) | How twins that measure differently send each slice once. | |
 | [twin-receivers](twin-receivers.md) | Who gives two legs their sequence numbers, and when silence is safer than a repeat. | When a twin may repeat, by [twin-receivers-proof](twin-receivers-proof.md). |
+| [catalogue](catalogue.md) | Where the show's file is agreed, how it is signed, and how a production adopts it. | |
+| [settings-by-frame](settings-by-frame.md) | Each frame names the settings by which receivers send it. | |
+| [storm-of-changes](storm-of-changes.md) | Making the simulator of changing shows cheap, and what it found. | |
+| [hundred-issues](hundred-issues.md) | Which known issues the agreed show closed, with their tests. | |
 | [twin-receivers-proof](twin-receivers-proof.md) | A twin sends a frame only on proof that the other leg carries the same. | |
 
 | switching | | replaced |
@@ -151,11 +156,14 @@ The last column names what a later entry has replaced.
 | [last-seeds](last-seeds.md) | Seeds that the sweeps had left, and the squeeze on previews. | What was left, by [failing-seeds](failing-seeds.md) and [start-of-a-squeeze](start-of-a-squeeze.md). |
 | [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
+| [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
+| [tests-that-were-replaced](tests-that-were-replaced.md) | A second reading of each test that changed with the agreed show, which are weaker, and `world-saturday` against its target. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [slewed-clocks](slewed-clocks.md) | Show time runs on the raw crystal, and what that breaks. | |
+| [host-names](host-names.md) | Each node follows DNS by itself, and never away from a peer that answers. | |
 | [real-networks](real-networks.md) | Port forwarding, carriers, floating addresses, tunnels, and mismatches with specifications. | |
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |

@@ -34,6 +34,8 @@ This machine is quicker than the one that found the faults: 3.0.0 lost only one 
 The frame in the fourth row was lost as a router stopped, at a load of 84 to 144, and was not traced. Ten minutes, on the build just before the last review, had 241,889 takes, no wrong answer
 and no lost frame. The mean was 19%, and the worst second 39%, as the desk woke. The four scripts that had found the faults passed on that build, in one run each.
 
+With seats and the [numbered log](numbered-log.md#a-cut-is-its-own-row), one run of a minute on eight cores, at a load of about 100, had means of 22% and 22%, a worst second of 38%, and no lost frame or wrong answer.
+
 ## The checksum
 
 | option | why not, or why |
@@ -81,9 +83,9 @@ Nobody had named this one. Once the checksum was gone, the profile's top was the
 
 **A mistake,** caught by reading: counting back from the present alone would have let a schedule that is far ahead of show time air its oldest cut.
 
+Long events and a desk that is cut off are [taken up elsewhere](wrong-answers.md#two-leads-from-the-long-burst).
+
 ## Not done
 
-- Each `outputs` event repeats an output's bookings twice, so 1,000 bookings and 600 sockets fill a desk's core. Clients rely on those fields, so the cure is a new kind of event.
-- A desk that is cut off calls its view live for a second after its last question that was answered, and a router answers until it is 200 ms behind the air. With a long lead that can add up to about 1.5 s.
 - A snapshot is still encoded on the control thread, once in each few seconds of a burst.
 - A diverged router can still air a wrong cut, since it sends a frame as it commits the tick, before any peer's checksum can come. Waiting for one would add a hop to every lead.

@@ -35,9 +35,13 @@ All in the whole-show simulator, with hubs 40 ms apart. Moves within a hub, spar
 | That hub started all the same if the new routers were off | It takes seats only from routers. | It makes no start while all its receivers say that they play a later era. |
 | A production that had been added again began afresh when it moved | It had founded its predecessor's era once more, so the catalogue still owed it a first start. | A member ignores the eras of earlier productions. |
 
-The first guess at the second fault was that the leaver goes without sending its last votes. A trace of each commit showed waits of zero instead.
+The first guess at the second fault was that the leaver goes without sending its last votes. A trace of each commit showed waits of zero instead. Its mutant was no longer caught by 16 seeds once other work had
+shifted their timing, so `Budget.ANewRouterInASeat*` holds that rule.
+
+In 2,000 storms of changes, which drew 2,449 moves and ended with 79 spares in seats, no promise was broken.
 
 On real processes, in one run each: a move to three other routers gave 1,203 pictures and no repeat. Two routers killed 45 s apart, beside one spare, gave 2,455 and none.
+A move to another hub and back, with the window gliding each way, gave 1,506 and none.
 
 ## The log after an order
 
@@ -52,3 +56,9 @@ That needs no desk to have seen the old routers. The plan was then to delete the
 - A router that is wanted but has no seat, such as one that a spare has replaced, reports to the three on every tick.
 - Each change of seat copies the show, stills included, on every node's control thread. That has not been timed on a large show.
 - Three old routers that are all put back to disks from before a move, unseen, and reach no other router as they start, found a generation that outranks the real one. That is three bad disks.
+
+## The log after an order from a router that lagged
+
+A tester found that it passed for whole without the cuts that the other two had acknowledged, since a router took every inherited volume to have ended.
+The volume that an order begins now has an unknown `previous`, so the one before it ends only by the word of its own routers. A field of its own
+would have said that more plainly, and changed the store's format on the day of the release.

@@ -54,6 +54,27 @@ Version fetch_version(const DeskClient& desk) {
   return *std::move(version);
 }
 
+/// A desk that is cut off has only the last version that it heard of. Gives that, and whether a router that
+/// votes in the catalogue runs the same.
+std::pair<Version, bool> fetch_and_confirm_version(const DeskClient& desk) {
+  const MonoTime deadline = real_platform().now() + kSpreadPatience;
+  while (true) {
+    Version version = fetch_version(desk);
+    const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
+    const bool is_confirmed = std::ranges::any_of(status["nodes"], [&](const json& node) {
+      return !node["metrics"].empty() && node["metrics"][0]["value"] == 1 &&
+             node["version"] == version.number;
+    });
+    if (is_confirmed || real_platform().now() > deadline) return {std::move(version), is_confirmed};
+    std::this_thread::sleep_for(300ms);
+  }
+}
+
+[[noreturn]] void fail_unconfirmed() {
+  fmt::print(stderr, "This desk does not reach a running catalogue, so a later version may be in force.\n");
+  throw CLI::RuntimeError(1);
+}
+
 /// A router would only raise an alarm for such a still.
 void check_stills(const Show& show, const Show* before) {
   Show changed = show;
@@ -201,6 +222,29 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   print_spread(desk, number, show, nullptr);
 }
 
+/// The desk's version has this file, but only the catalogue knows what is in force. It makes no version of
+/// that.
+void confirm_unchanged(const ApplyOptions& options, const DeskClient& desk, const ShowFile& file) {
+  if (options.is_dry_run) {
+    if (!fetch_and_confirm_version(desk).second) fail_unconfirmed();
+  } else if (const json answer = post_file(desk, file);
+             answer["result"] != "applied" || answer["version"] != file.approval.follows) {
+    print_outcome(file, answer);
+    return;
+  }
+  fmt::print("Version {} has this file already.\n", file.approval.follows);
+}
+
+/// Whether the node need not restart if it keeps all that its machine may have of its own.
+bool changes_only_own_settings(const Change& change, const NodeConfig& node,
+                               const std::filesystem::path& file) {
+  LocalValues own = local_values(*change.from, file, node.id);
+  std::erase_if(own, [](const auto& value) { return is_address_setting(value.first); });
+  Show kept = *change.to;
+  lay_over(kept, {file, node.id, own});
+  return !why_restart(*change.from, node, kept);
+}
+
 void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   const Version in_force = fetch_version(desk);
   const Stranding stranding = find_stranding(
@@ -225,21 +269,29 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   check_stills(*next.to, next.from.get());
 
   if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order && stranding.productions.empty())
-    return fmt::print("Version {} has this file already.\n", in_force.number);
+    return confirm_unchanged(options, desk, next.file);
   std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
   std::ranges::copy(stranding.losses, std::back_inserter(lines));
   if (options.is_order && !stranding.catalogue)
     lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
   std::vector<std::string> restarts;
+  std::vector<std::string> may_keep;
   for (const Id id : next.from->node_order) {
     const NodeConfig& node = next.from->nodes.at(id);
     const auto cause = next.to->nodes.contains(id) ? why_restart(*next.from, node, *next.to) : std::nullopt;
-    if (cause) restarts.push_back(node.name);
+    if (cause)
+      (changes_only_own_settings(next, node, options.file) ? may_keep : restarts).push_back(node.name);
     // The other two routers of each production carry on, so a router's restart costs no frame.
     if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);
   }
   if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
+  if (!may_keep.empty()) {
+    lines.push_back(
+        fmt::format("changes the own settings of {}, which may keep the old ones: edit each machine's copy "
+                    "too, and restart it",
+                    fmt::join(may_keep, ", ")));
+  }
   fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
              fmt::join(lines, "\n  "));
   if (!bars.empty() && !options.restart)
@@ -306,10 +358,11 @@ void add_show(CLI::App& app) {
   auto* command = app.add_subcommand("show", "Print the show file that is in force");
   const auto desk = std::make_shared<DeskClient>(*command);
   command->callback([desk] {
-    const Version version = fetch_version(*desk);
+    const auto [version, is_confirmed] = fetch_and_confirm_version(*desk);
     fmt::print("{}", version.file.text);
     fmt::print(stderr, "Version {} of show {}, by {}.\n", version.number, to_string(version.show),
                version.file.approval.by);
+    if (!is_confirmed) fail_unconfirmed();
   });
 }
 

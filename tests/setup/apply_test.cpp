@@ -1,4 +1,6 @@
 // A show on several machines, each of which is a folder here, as the manual has an engineer run it.
+#include <gtest/gtest-spi.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -138,6 +140,30 @@ TEST_F(LiveApply, AddsAVenueAndASlateEverywhereAndReachesANodeThatWasDown) {
   EXPECT_THAT(apply(next).output, HasSubstr("Version 2 has this file already"));
 }
 
+TEST_F(LiveApply, TakesNoWordOfWhatIsInForceFromADeskThatReachesNoRouter) {
+  for (const std::string& router : kRouters) nodes.at(router).signal(SIGSTOP);
+  const Outcome applied = apply(first);
+  EXPECT_EQ(applied.status, 1);
+  EXPECT_THAT(applied.output, HasSubstr("Unknown"));
+  const Outcome shown = run_framelock({"show", "-s", file});
+  EXPECT_EQ(shown.status, 1);
+  EXPECT_THAT(shown.output, AllOf(HasSubstr(first), HasSubstr("a later version may be in force")));
+}
+
+TEST_F(LiveApply, KnownBugAnEditOfAnEarlierVersionUndoesNoLaterOne) {
+  ASSERT_EQ(apply(replaced(first, "cameras = 4", "cameras = 5")).status, 0);
+  apply(replaced(first, "outputs = 2", "outputs = 3"));
+  const std::string in_force = succeed({"show", "-s", file});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(in_force, HasSubstr("cameras = 5")), "cameras = 5");
+}
+
+TEST_F(LiveApply, PromisesARestartForANewAddressButNotForANewStore) {
+  const std::string next =
+      replaced(replaced(first, ":7100\"", ":7100\", store = \"large\""), ":7200", ":7700");
+  EXPECT_THAT(apply(next, {"--dry-run", "--restart"}).output,
+              AllOf(HasSubstr("restarts h/r2\n"), HasSubstr("the own settings of h/r1, which")));
+}
+
 TEST_F(LiveApply, RefusesByNameWhatIsInUseUnlessItIsForced) {
   ASSERT_TRUE(can_take("world/out1", "v1/cam4"));
   const std::string fewer = replaced(first, "cameras = 4", "cameras = 3");
@@ -236,6 +262,40 @@ camera = {{ name = "main", rtp = "{}:5004", format = "jpeg 64x64" }})",
     return names.contains("air.2.sdp");
   }));
   EXPECT_THAT(names, testing::ElementsAre("air.2.sdp"));
+}
+
+TEST_F(LiveApply, AirsNothingFromTwoDisksOfAnEarlierShowAndAnOrderStartsFromItsOwn) {
+  const auto store_of = [&](const std::string& router) { return folder_of(router) / "stores" / router; };
+  nodes.clear();
+  for (const std::string& router : kRouters) fs::rename(store_of(router), folder_of(router) / "rehearsal");
+  succeed({"apply", "--new", "--yes", file});
+  for (const auto& [role, node] : std::multimap<std::string, std::string>{
+           {"venue", "v1"}, {"router", "h/r1"}, {"router", "h/r2"}, {"router", "h/r3"}, {"desk", "h/desk"}}) {
+    hand_out(node);
+    start(role, node);
+  }
+  ASSERT_TRUE(eventually([&] { return run_framelock({"apply", "--new", file}).status == 0; })) << logs();
+  ASSERT_TRUE(can_take("world/out1", "v1/cam3")) << logs();
+  std::this_thread::sleep_for(2s);  // So that the first router's disk has it too.
+
+  const std::vector<std::string> foreign{"h/r2", "h/r3"};
+  for (const std::string& router : kRouters) nodes.erase(router);
+  for (const std::string& router : foreign) {
+    fs::remove_all(store_of(router));
+    fs::rename(folder_of(router) / "rehearsal", store_of(router));
+  }
+  ASSERT_TRUE(eventually([&] { return output(0)["live"] == false; }));
+  for (const std::string& router : kRouters) start("router", router);
+  EXPECT_FALSE(eventually([&] { return output(0)["live"] == true; }, 10s)) << status();
+  EXPECT_THAT(status(), HasSubstr("other_show"));
+
+  for (const std::string& router : foreign) {
+    succeed({"reset", folder_of(router) / "show.toml"});
+    start("router", router);
+  }
+  ASSERT_TRUE(status_says("start_needs_order")) << status();
+  succeed({"start", "-s", file, "world"});
+  EXPECT_EQ(output(0)["program"], json{"v1/cam3"});
 }
 
 TEST_F(LiveApply, BecomesAnotherShowOnlyAfterAskingAndResettingItsRouters) {

@@ -1,4 +1,6 @@
 // Seats that change hands: moves, spares, and orders off routers that have gone (docs/moves.md).
+#include <gtest/gtest-spi.h>
+
 #include "changes.h"
 #include "node/seatings.h"
 #include "show/seats.h"
@@ -14,17 +16,18 @@ const Names kOthers{"a/r4", "a/r5", "a/r6"};
 const Names kInB{"b/r1", "b/r2", "b/r3"};
 const Id kOtherOutput = id_of("other/out1");
 
-/// "home" is on a/r1 to a/r3, and has a camera that is not its first, a lock and a booking.
+/// "home" is on a/r1 to a/r3, and has a camera that is not its first, a lock and a booking. Twin receivers
+/// get sound too.
 class Stage {
  public:
-  explicit Stage(int in_a = 6, int in_b = 0, const std::string& more = "", int seed = 1)
+  explicit Stage(int in_a = 6, int in_b = 0, const std::string& more = "", int seed = 1, int receivers = 1)
       : studio(drill::parse_drill(fmt::format(R"(seed = {}
-          video = {{ mbps = 0.1 }}
+          video = {{ mbps = 0.1, sound_channels = {} }}
           venue = [{{ name = "v1", cameras = 4 }}]
-          hub = [{{ name = "a", routers = {} }}, {{ name = "b", routers = {} }}]
+          hub = [{{ name = "a", routers = {}, receivers = {} }}, {{ name = "b", routers = {} }}]
           network = {{ delay_ms = 40, loss = 0 }}
           production = [{{ name = "home", outputs = 3, survive = "router", delay_ms = 300 }}{}])",
-                                              seed, in_a, in_b, more))) {
+                                              seed, receivers - 1, in_a, receivers, in_b, more))) {
     cuts.push_back(studio.press(Take{to(4)}).frame);
     studio.press(Lock{kOutput});
     booking = book(studio, to(3), 2h);
@@ -333,13 +336,26 @@ TEST_F(Moves, OutlastAPowerCutAfterWhichOnlyTwoOfTheNewRoutersStart) {
 TEST_F(Moves, AreRefusedIfTheFileAlsoRemovesTwoOfTheRoutersThatHaveSeats) {
   ShowFile file = studio.cluster.engineer().approve(*studio.desk().version(), on(kOthers), Insistence::kAsk);
   file.pins.workers.erase(id_of("a/r1"));
-  EXPECT_THAT(seats_lost_by(file.pins, file.approval, studio.desk().show()), IsEmpty());
+  EXPECT_THAT(studio.desk().seatings().lost_by(file.pins, file.approval), IsEmpty());
   file.pins.workers.erase(id_of("a/r3"));
   studio.cluster.engineer().sign(file);
   auto answer = std::make_shared<std::optional<ApplyAnswer>>();
   studio.desk().apply(file, [answer](const ApplyAnswer& given) { *answer = given; });
   EXPECT_THAT(await(studio, answer).objections,
               ElementsAre(HasSubstr("home is held by a/r1 and a/r3"), HasSubstr("catalogue is held by")));
+}
+
+TEST_F(Moves, AreRefusedIfTheFileRemovesARouterWhileTheLastToGoStillHasItsSeat) {
+  Seatings& known = studio.desk().seatings();
+  Seating seating = known.of(kHome);
+  ++seating.since;
+  seating.routers[0] = id_of("a/gone");
+  known.learn(kHome, seating);
+  studio.world.run_for(100ms);
+  Pins pins = studio.desk().version()->file.pins;
+  EXPECT_THAT(known.lost_by(pins, {}), IsEmpty());
+  pins.workers.erase(id_of("a/r2"));
+  EXPECT_THAT(known.lost_by(pins, {}), ElementsAre(HasSubstr("home is held by a/r2")));
 }
 
 /// A fault comes this long after the move's first, second or third claim has been committed.
@@ -410,6 +426,27 @@ TEST_F(MovesBetweenHubs, BeginOnceTheWindowIsLongEnough) {
   await_next_seat();
   const drill::Row& last = studio.record.streams.at({kOutput, id_of("a/receiver")}).rows.back();
   EXPECT_GT(last.at - studio.show->rate.capture(last.frame), 368ms);
+}
+
+TEST(MovesBetweenHubsWithTwinReceivers, KeepBothLegsWholeAndInStep) {
+  Stage stage(3, 3, "", 1, 2);
+  for (const Names& routers : {kInB, kRouters}) {
+    stage.apply(stage.on(routers));
+    stage.cut_until(routers);
+    stage.await_seats(routers);
+  }
+  for (const Id flow : stage.studio.show->outputs.at(kOutput).flows()) {
+    std::map<FrameNumber, std::vector<ShowTime>> played;
+    for (const char* twin : {"a/receiver", "a/receiver2"}) {
+      for (const drill::Row& row : stage.studio.record.streams.at({flow, id_of(twin)}).rows) {
+        if (row.picture) played[row.frame].push_back(row.at);
+      }
+    }
+    for (FrameNumber frame = stage.first; frame < stage.studio.leaving_in(-200ms); ++frame) {
+      ASSERT_EQ(played[frame].size(), 2) << frame;
+      ASSERT_LT(abs(played[frame][0] - played[frame][1]), 1ms) << frame;
+    }
+  }
 }
 
 class MovesBetweenHubsUnderCuts : public testing::TestWithParam<int> {};
@@ -529,6 +566,24 @@ TEST_F(MovesOffAir, WaitForTheOldRoutersAndThenNeedNoOrder) {
   expect_all_kept();
 }
 
+TEST_F(MovesOffAir, ByAnOrderKeepWhatOnlyTheLeaverHasSaved) {
+  const std::array slow{&studio.cluster.disk(id_of("a/r3")), &studio.cluster.disk(id_of("a/r4"))};
+  const std::array before{slow[0]->contents.schedules[kHome], slow[1]->contents.schedules[kHome]};
+  ASSERT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
+  begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
+  const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
+  for (int step = 0; step < 20'000 && !is_among(seatings.of(kHome).routers, id_of("a/r4")); ++step)
+    studio.world.run_for(1ms);
+  studio.world.run_for(100ms);
+  stop(studio, everyone());
+  for (const int each : {0, 1}) slow.at(each)->contents.schedules[kHome] = before.at(each);
+  studio.cluster.disk(id_of("a/r2")).contents.schedules.clear();
+  start(studio, everyone());
+  studio.world.run_for(20s);
+  order();
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
+}
+
 TEST_F(MovesOffAir, ByAnOrderStartFromTheOneOldRouterThatIsLeft) {
   stop(studio, {"a/r1", "a/r2", "a/r4", "a/r5"});
   start(studio, {"a/r5"});
@@ -537,6 +592,50 @@ TEST_F(MovesOffAir, ByAnOrderStartFromTheOneOldRouterThatIsLeft) {
   EXPECT_THAT(alarms(studio, "a/r3", "start_needs_order"), HasSubstr("may lose its last"));
   order();
   await_seats({"a/r3", "a/r5", "a/r6"});
+  expect_schedule_kept();
+}
+
+TEST_F(MovesOffAir, ByAnOrderFromARouterThatLaggedLeaveTheLogInDoubtUntilAnotherIsBack) {
+  isolate(studio, {"a/r3"}, 5s);
+  studio.world.run_for(1s);
+  const Answer take = studio.press(Take{to(2)});
+  ASSERT_EQ(take.result, Result::kAck);
+  cuts.push_back(take.frame);
+  studio.world.run_for(1s);
+  stop(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(10s);
+  apply(on(kOthers));
+  order();
+  const FrameNumber since = cuts.emplace_back(studio.press(Take{to(1)}).frame);
+  await_seats(kOthers);
+  EXPECT_EQ(studio.as_run(0, 1000), std::nullopt);
+  EXPECT_THAT(studio.as_run(since, 1000), testing::Optional(testing::SizeIs(1)));
+  restart(studio, kOthers);
+  studio.world.run_for(5s);
+  EXPECT_EQ(studio.as_run(0, 1000), std::nullopt) << "after a power cut";
+  start(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(35s);
+  EXPECT_EQ(logged(), cuts);
+}
+
+/// The stayers have saved the claim, which voids the leaver's ticket, and the newcomer has yet to save its
+/// own.
+TEST_F(MovesOffAir, KnownBugNeedNoOrderIfThePowerAndAStayersDiskGoAsASeatChangesHands) {
+  begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
+  const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
+  for (int step = 0; step < 20'000 && !is_among(seatings.of(kHome).routers, id_of("a/r4")); ++step)
+    studio.world.run_for(1ms);
+  Disk& newcomers = studio.cluster.disk(id_of("a/r4"));
+  newcomers.holds_up_schedules = true;
+  studio.world.run_for(100ms);
+  stop(studio, everyone());
+  newcomers.crash();
+  newcomers.holds_up_schedules = false;
+  studio.cluster.disk(id_of("a/r2")).contents.schedules.clear();
+  start(studio, everyone());
+  studio.world.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4"), "nothing");
+  order();
   expect_schedule_kept();
 }
 
@@ -615,6 +714,18 @@ TEST_F(Spares, BringTheirDisksToAnOrder) {
   for (const char* router : {"a/r2", "a/r3"})
     studio.cluster.disk(id_of(router)).contents.schedules.erase(kHome);
   start(studio, {"a/r1", "a/r2", "a/r3", "a/r4"});
+  studio.world.run_for(8s);
+  EXPECT_FALSE(studio.view().live);
+  order();
+  expect_schedule_kept();
+}
+
+TEST_F(Spares, MakeUpTheTwoThatAnOrderNeeds) {
+  lose_first_router();
+  booking = book(studio, to(2), 3h);
+  stop(studio, with_spare);
+  studio.cluster.disk(id_of("a/r2")).contents.schedules.erase(kHome);
+  start(studio, {"a/r2", "a/r4"});
   studio.world.run_for(8s);
   EXPECT_FALSE(studio.view().live);
   order();

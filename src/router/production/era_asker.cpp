@@ -22,9 +22,6 @@ EraAsker::EraAsker(Node& node, Records& records, schedule::Member& member, const
       id_(production),
       ask_at_(now),
       doubted_since_(now) {
-  // With its schedule dropped, an earlier production of this name would seem never to have used its era.
-  if (const std::uint64_t added = node.show().productions.at(production).added; added > 1)
-    member.hear_of_era(first_era(added) - 1);
   recall_era(records, production, member);
 }
 
@@ -49,6 +46,7 @@ void EraAsker::order(MonoTime now) {
 bool EraAsker::needs_order(MonoTime now) const {
   if (usher_.is_stranded(now)) return true;
   if (!usher_.is_seated()) return false;  // The routers that have the schedule can tell.
+  if (usher_.is_outdated(now)) return true;
   const bool has_run = member_.ledger().generation.era >= first_era(node_.show().productions.at(id_).added);
   return member_.needs_order() && (has_run || now >= doubted_since_ + kDoubtSettles);
 }

@@ -18,7 +18,7 @@ constexpr std::array kLastingAlarms{"schedule_", "start_needs_order", "catalogue
 
 class ChangeStorm {
  public:
-  explicit ChangeStorm(std::uint64_t seed) : stage_(seed), is_calm_(seed % 4 == 0) {}
+  explicit ChangeStorm(std::uint64_t seed) : stage_(seed), plot_(plot_of(seed)) {}
 
   ChangeStormOutcome play() {
     World& world = stage_.world;
@@ -33,11 +33,14 @@ class ChangeStorm {
     stage_.every(50ms, 500ms, ends, [this] { operators_.press(); });
     stage_.every(100ms, 2s, ends, [this] { engineer_.change(!is_calm_); });
     if (!is_calm_) begin_faults(ends - 6s);
-    world.run_until(ends + 1s);
+    world.run_until(ends);
+    if (plot_ == Plot::kForcedRemoval) engineer_.remove_in_use(500ms, true);
+    world.run_for(1s);
     world.run_until(faults_.over_at());
     if (recover_by(world.now() + kRecoversWithin + (faults_.are_several_disks_bad() ? kOrdersTake : 0s)))
       operators_.audit();
 
+    if (const Node* desk = stage_.node_at(stage_.desks.front())) engineer_.moves().count_spares(desk->show());
     if (is_calm_) check_no_repeats(began);
     std::ranges::copy(stage_.checker.judge(stage_.record, is_calm_), std::back_inserter(complaints));
     for (const std::string& exit : stage_.cluster.exits) complaints.push_back("exit: " + exit);
@@ -49,6 +52,8 @@ class ChangeStorm {
   static constexpr ShowTime kForEver = ShowTime::max();
 
   void begin_faults(ShowTime until) {
+    faults_.begin_long_death();
+    faults_.open_with(plot_);
     stage_.every(500ms, 500ms, kForEver, [this] { faults_.watch(); });
     stage_.every(500ms, 4s, until, [this] { faults_.break_something(); });
     // An impatient engineer does not wait for the third router.
@@ -67,6 +72,8 @@ class ChangeStorm {
       const Node* node = stage_.node_at(id);
       if (node == nullptr || node->show().version != show.version)
         found.push_back(show.name_of(id) + " lacks the newest version");
+      if (node != nullptr)
+        std::ranges::move(engineer_.moves().unfinished(node->show()), std::back_inserter(found));
       const Status status = stage_.status_of(id);
       for (const Alarm& alarm : status.alarms) {
         const auto is_of_kind = [&](std::string_view kind) { return alarm.kind.starts_with(kind); };
@@ -112,10 +119,11 @@ class ChangeStorm {
   }
 
   StormStage stage_;
-  bool is_calm_;
+  Plot plot_;
+  bool is_calm_ = plot_ == Plot::kCalm;
   StormOperators operators_{stage_};
   StormEngineer engineer_{stage_, operators_};
-  StormFaults faults_{stage_, operators_, engineer_};
+  StormFaults faults_{stage_, engineer_};
 };
 
 }  // namespace

@@ -38,7 +38,9 @@ void StormEngineer::change(bool may_force) {
   Node* node = stage_.node_at(through);
   if (node == nullptr) return;
   Edition edition = edition_at(*node);
-  if (stage_.drill.sound_channels > 0 && stage_.chance.happens(0.4)) {
+  if (const std::string move = moves_.draw_move(edition); !move.empty()) {
+    apply(*node, edition, move, is_forced);
+  } else if (stage_.drill.sound_channels > 0 && stage_.chance.happens(0.4)) {
     edition.sound = (edition.sound + 1) % 3;
     apply(*node, edition, fmt::format("sound {}", edition.sound), is_forced);
   } else if (stage_.chance.happens(0.05)) {
@@ -55,6 +57,12 @@ void StormEngineer::toggle(Id through, const std::string& name, bool is_forced) 
   Edition edition = edition_at(*node);
   edition.toggle(name);
   apply(*node, edition, (edition.lacks.contains(name) ? "no " : "a new ") + name, is_forced);
+}
+
+void StormEngineer::remove_in_use(Duration after, bool is_forced) {
+  const std::string name = stage_.pick(Edition::kComeAndGo);
+  for (int press = 0; press < 3; ++press) operators_.use(id_of(name));
+  stage_.world.after(after, [=, this] { toggle(stage_.desks.back(), name, is_forced); });
 }
 
 void StormEngineer::apply(Node& through, const Edition& edition, const std::string& what, bool is_forced) {
@@ -87,7 +95,9 @@ void StormEngineer::give_orders(bool may_lose) {
   std::set<std::string> waiting;
   for (const Id router : stage_.routers) {
     for (const Alarm& alarm : stage_.status_of(router).alarms) {
-      if (alarm.kind == "start_needs_order") waiting.insert(alarm.subject);
+      // Every router comes back, so it abandons none that is only out of reach.
+      if (alarm.kind == "start_needs_order" && !alarm.text.starts_with("It is held by"))
+        waiting.insert(alarm.subject);
     }
   }
   for (const std::string& name : waiting) {
@@ -135,7 +145,7 @@ void StormEngineer::watch() {
     const Edition in_force = Edition::of(*version, *show);
     for (const std::string& name : Edition::of(*version, *show->proposed).lacks) {
       if (in_force.lacks.contains(name) || stage_.chance.happens(0.3)) continue;
-      stage_.world.after(stage_.between(0ms, 400ms), [this, name] { operators_.use(id_of(name)); });
+      stage_.world.after(stage_.between(0ms, 600ms), [this, name] { operators_.use(id_of(name)); });
     }
   }
 }
