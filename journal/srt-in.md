@@ -25,10 +25,12 @@ On a machine whose load was about 70 on 32 cores.
 | | |
 | --- | --- |
 | HEVC at 25 frames and 44.1 kHz, aired at 50: from flash to beep | 10 ms in one run, and 4 ms in another |
-| from the encoder's start until a whole second had aired | 9.4 and 9.5 s |
-| from joining H.264 in mid-GOP until the first picture | 7.1 and 8.1 s |
+| from the encoder's start until a whole second had aired | 9.4 and 9.5 s; with `-analyzeduration` of 0.5 s for ffmpeg's 5, 4.0 s |
+| from joining H.264 2.5 s before a key frame until the first picture | 7.1 and 8.1 s; with that change, 5.3 s, and 9.2 s as JPEG XS |
 | 1080p25 H.264 to 1080p50 JPEG, in cores | ffmpeg 1.22, 1.23 and 1.20, and the sidecar 0.07 |
+| the same to 10-bit JPEG XS, by FFmpeg with SVT-JPEG-XS | ffmpeg 2.14, 2.08 and 1.85, and the sidecar 0.11 |
 
 ## Left
 
-A new call takes too long to air. ffmpeg's default of 5 s for learning a stream is the likely cause, and a shorter one is untried. JPEG XS out has not been run. There is no interlace, HDR or twin gateway.
+The short analysis might have failed a stream whose first key frame comes after it. It does not: FFmpeg 5.1 decoded H.264 and HEVC, and 9.0 HEVC, when joined early in a GOP of 4 s.
+JPEG XS aired, but its pixels were not looked at. There is no interlace, HDR or twin gateway.

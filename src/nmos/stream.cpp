@@ -66,13 +66,15 @@ class Lister {
       add_input({.kind = kind, .subject = camera.id, .name = name, .group = camera.name, .role = role});
     };
     const auto* const source = std::get_if<RtpSource>(&camera.source);
-    if (source != nullptr) add(Kind::kPictureIn, "picture", camera.name);
+    if (source != nullptr && !source->srt) add(Kind::kPictureIn, "picture", camera.name);
     if (source != nullptr && source->proxy) add(Kind::kProxyIn, "proxy", camera.name + "/proxy");
     if (camera.data) add(Kind::kDataIn, "data", camera.name + "/data");
   }
 
   void add_sound(const Sound& sound) {
-    if (!sound.rtp) return;
+    const Camera* const camera = lookup(show_.cameras, sound.camera);
+    const auto* const source = camera != nullptr ? std::get_if<RtpSource>(&camera->source) : nullptr;
+    if (!sound.rtp || (source != nullptr && source->srt)) return;
     const std::string group = sound.camera == Id{} ? sound.name : show_.name_of(sound.camera);
     add_input(
         {.kind = Kind::kSoundIn, .subject = sound.id, .name = sound.name, .group = group, .role = "sound"});

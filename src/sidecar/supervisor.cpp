@@ -32,7 +32,12 @@ class Keeper final : public rtp::ServiceLoop {
       // A new one may need the ports of one that has yet to end.
       if (!process.has_begun() && !retiring_.empty()) continue;
       const std::size_t first = status.metrics.size();
+      const std::size_t first_alarm = status.alarms.size();
       process.poll(now, job.name, status);
+      // A decoder that is down is a fault of its camera, and not of an output.
+      for (Alarm& alarm : std::span(status.alarms).subspan(first_alarm)) {
+        if (job.kind == Job::Kind::kInput && alarm.kind == "sidecar_down") alarm.kind = "srt_undecoded";
+      }
       for (Metric& metric : std::span(status.metrics).subspan(first))
         metric.labels["kind"] = job.kind == Job::Kind::kInput ? "srt_in" : "hand_off";
     }

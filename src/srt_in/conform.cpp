@@ -50,6 +50,8 @@ std::vector<std::string> conform_command(const Target& target) {
   std::vector<std::string> command;
   const auto add = [&](std::initializer_list<std::string> words) { command.insert(command.end(), words); };
   add({"ffmpeg", "-nostdin", "-hide_banner", "-nostats", "-loglevel", "error"});
+  // By default it reads 5 s of a transport stream before it gives a picture.
+  add({"-analyzeduration", "500000"});
   // Each thread of a decoder holds a frame back.
   add({"-threads", "2", "-f", "mpegts", "-i", "pipe:0", "-map", "0:v:0", "-vf", picture_filter(target)});
   if (format.encoding == Encoding::kJpeg) {
