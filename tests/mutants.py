@@ -117,9 +117,10 @@ def hunt(name: str, build: Path) -> bool:
     original = build / ("framelock" if is_show else f"tests/{simulator}/{simulator}")
     command, objects = compiler(build, SOURCE / "cli" if is_show else HERE / simulator)
     if "test" in mutant:
-        original = build / "tests/whole_show_test"
-        source = mutant.get("file", "moves_test")
-        objects = [each for each in compiler(build, HERE / "whole_show")[1] if source in each.name]
+        suite, usual_source = ("whole_show", "moves_test") if is_show else ("schedule", "seats_test")
+        original = build / f"tests/{suite}_test"
+        source = mutant.get("file", usual_source)
+        objects = [each for each in compiler(build, HERE / suite)[1] if source in each.name]
     with tempfile.TemporaryDirectory() as folder:
         sources = []
         for file, text in edited_files(name).items():

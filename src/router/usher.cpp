@@ -191,7 +191,7 @@ void Usher::review(MonoTime now, const std::function<std::string()>& what_it_lac
   waits_since_ = to_come.empty() ? kNever : std::clamp(waits_since_, unsettled_at_, now);
 }
 
-/// A claim that a power cut undid leaves a ticket with a router that takes itself to have left.
+/// A claim that a power cut undid or cut short leaves a ticket with a router that takes itself to have left.
 void Usher::look_for_starters(MonoTime now) {
   for (const Routers& routers : {production_->routers, wanted_}) {
     for (const Id router : routers) node_.keep(now, router, Attention::kSteady);
@@ -199,7 +199,8 @@ void Usher::look_for_starters(MonoTime now) {
   if (out_of_reach(now).size() < 2) quorum_at_ = now;
   // Two that were only called must not keep each other.
   if (!is_seated() && !is_among(wanted_, node_.self().id)) return;
-  for (const Id router : member_.state().seats.routers()) {
+  const Routers seated = member_.state().seats.routers();
+  for (const Id router : {seated[0], seated[1], seated[2], member_.leaver().value_or(Id{})}) {
     if (router != node_.self().id && router != Id{} && !is_among(production_->routers, router))
       node_.call(now, router, Topic::kSeatCall, SeatCall{production_->id});
   }

@@ -19,38 +19,71 @@ bool holds_ticket_of(const Era& era, const Gathering& gathering, int place) {
   return gathering[place] && gathering[place]->terms.drawn == DrawnTicket{era.number, era.tickets[place]};
 }
 
-}  // namespace
+std::optional<int> seat_in(const Starting& terms, const Seats& seats) {
+  const std::optional<int> place = seats.place_of(terms.ticket);
+  return place && terms.number >= seats[*place].promised ? place : std::nullopt;
+}
 
-std::vector<Offer> offers_in(const Gathering& gathering) {
-  std::vector<Offer> offers;
-  for (const std::optional<Offer>& offer : gathering) {
-    if (offer) offers.push_back(*offer);
+/// A claim that a start undoes, so that the leaver's ticket counts again.
+struct Undoing {
+  int place = 0;
+  Offer leaver;
+  Offer newcomer;  ///< It must promise too, or it might yet take the seat and start with the other stayer.
+};
+
+std::optional<Undoing> find_undoing(std::span<const Offer> offers) {
+  const Ledger& best = *most_advanced(offers).ledger;
+  if (count_seats_held(offers, best) != 1) return std::nullopt;
+  for (int place = 0; place < kMembers; ++place) {
+    const Seat& seat = best.state.seats[place];
+    if (!may_be_untaken(seat, offers)) continue;
+    const Handover& handover = *seat.handover;
+    const auto leaver = std::ranges::find_if(offers, [&](const Offer& offer) {
+      return offer.terms.ticket == handover.ticket && offer.terms.number >= handover.promised;
+    });
+    const auto newcomer = std::ranges::find_if(
+        offers, [&](const Offer& offer) { return offer.terms.unseated_since == handover.unseated_since; });
+    if (leaver != offers.end() && newcomer != offers.end()) return Undoing{place, *leaver, *newcomer};
   }
-  return offers;
+  return std::nullopt;
 }
 
-const Offer& most_advanced(std::span<const Offer> offers) {
-  const auto rank = [](const Offer& offer) {
-    return std::pair(offer.ledger->generation, offer.ledger->next);
-  };
-  return *std::ranges::max_element(offers, {}, rank);
-}
-
-std::optional<int> seat_held(const Starting& terms, const Ledger& ledger) {
-  const std::optional<int> place = ledger.state.seats.place_of(terms.ticket);
-  if (!place || !ledger.do_tickets_count()) return std::nullopt;
-  return terms.number >= ledger.state.seats[*place].promised ? place : std::nullopt;
-}
-
-int count_seats_held(std::span<const Offer> offers, const Ledger& ledger) {
-  std::set<int> places;
-  for (const Offer& offer : offers) {
-    if (const auto place = seat_held(offer.terms, ledger)) places.insert(*place);
+/// The seats of the most advanced state, less any claim that these routers undo.
+Seats seats_among(std::span<const Offer> offers) {
+  Seats seats = most_advanced(offers).ledger->state.seats;
+  if (const std::optional<Undoing> undoing = find_undoing(offers)) {
+    const Handover was = seats[undoing->place].handover.value();
+    seats.places[undoing->place] = {
+        .node = was.node, .ticket = was.ticket, .promised = was.promised, .stands_for = was.stands_for};
   }
-  return static_cast<int>(places.size());
+  return seats;
 }
 
-std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMember<Id>& wanted) {
+/// The newcomer promises in the place of the stayer that has no ticket.
+std::optional<Gathering> gather_to_undo(std::span<const Offer> offers) {
+  const std::optional<Undoing> undoing = find_undoing(offers);
+  if (!undoing) return std::nullopt;
+  const Seats& seats = most_advanced(offers).ledger->state.seats;
+  const Offer& holder = *std::ranges::find_if(
+      offers, [&](const Offer& offer) { return seat_in(offer.terms, seats).has_value(); });
+  const int held = seat_in(holder.terms, seats).value();
+  const int third = third_of(held, undoing->place);
+  Gathering gathering;
+  gathering[held] = holder;
+  gathering[undoing->place] = undoing->leaver;
+  gathering[third] = undoing->newcomer;
+  const std::set routers{holder.node, undoing->leaver.node, undoing->newcomer.node};
+  gathering[third]->stands_in =
+      !routers.contains(seats[third].node) && std::ranges::count(offers, seats[third].node, &Offer::node) > 0;
+
+  // The start is from the state of these three, which may be behind that of a router that is left out.
+  const Seats theirs = seats_among(offers_in(gathering));
+  const bool are_enough = seat_in(holder.terms, theirs) && seat_in(undoing->leaver.terms, theirs) &&
+                          most_advanced(offers_in(gathering)).ledger->do_tickets_count();
+  return are_enough && routers.size() == kMembers ? std::optional(gathering) : std::nullopt;
+}
+
+std::optional<Gathering> gather_by_tickets(std::vector<Offer> offers, const PerMember<Id>& wanted) {
   while (offers.size() >= 2) {
     const Offer best = most_advanced(offers);
     const Seats& seats = best.ledger->state.seats;
@@ -83,16 +116,61 @@ std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMemb
   return std::nullopt;
 }
 
-bool may_start(std::span<const Offer> gathered, const Point& note) {
-  const Ledger& best = *most_advanced(gathered).ledger;
-  std::vector<Starting> holders;
-  int seats_heard = 0;
-  for (const Offer& offer : gathered) {
-    const bool is_holder = seat_held(offer.terms, best).has_value();
-    if (is_holder) holders.push_back(offer.terms);
-    seats_heard += is_holder || offer.stands_in || best.state.seats.place_of(offer.node) ? 1 : 0;
+}  // namespace
+
+std::vector<Offer> offers_in(const Gathering& gathering) {
+  std::vector<Offer> offers;
+  for (const std::optional<Offer>& offer : gathering) {
+    if (offer) offers.push_back(*offer);
   }
-  return seats_heard == kMembers || do_vouch(note, holders.at(0), holders.at(1));
+  return offers;
+}
+
+const Offer& most_advanced(std::span<const Offer> offers) {
+  const auto rank = [](const Offer& offer) {
+    return std::pair(offer.ledger->generation, offer.ledger->next);
+  };
+  return *std::ranges::max_element(offers, {}, rank);
+}
+
+std::optional<int> seat_held(const Starting& terms, const Ledger& ledger) {
+  return ledger.do_tickets_count() ? seat_in(terms, ledger.state.seats) : std::nullopt;
+}
+
+bool may_be_untaken(const Seat& seat, std::span<const Offer> offers) {
+  return seat.handover && std::ranges::none_of(offers, [&](const Offer& offer) {
+           return offer.terms.ticket == seat.ticket ||
+                  std::ranges::count(offer.terms.seen, seat.ticket, &SeenSave::ticket) > 0;
+         });
+}
+
+int count_seats_held(std::span<const Offer> offers, const Ledger& ledger) {
+  std::set<int> places;
+  for (const Offer& offer : offers) {
+    if (const auto place = seat_held(offer.terms, ledger)) places.insert(*place);
+  }
+  return static_cast<int>(places.size());
+}
+
+std::optional<Gathering> gather_holders(const std::vector<Offer>& offers, const PerMember<Id>& wanted) {
+  const std::optional<Gathering> gathering = gather_by_tickets(offers, wanted);
+  return gathering ? gathering : gather_to_undo(offers);
+}
+
+bool are_all_heard(std::span<const Offer> gathered) {
+  const Seats seats = seats_among(gathered);
+  return std::ranges::count_if(gathered, [&](const Offer& offer) {
+           return seat_in(offer.terms, seats) || offer.stands_in || seats.place_of(offer.node);
+         }) == kMembers;
+}
+
+bool may_start(std::span<const Offer> gathered, const Point& note) {
+  const Seats seats = seats_among(gathered);
+  std::vector<Starting> holders;
+  for (const Offer& offer : gathered) {
+    if (seat_in(offer.terms, seats)) holders.push_back(offer.terms);
+  }
+  return are_all_heard(gathered) || do_vouch(note, holders.at(0), holders.at(1));
 }
 
 /// Any one of their disks may have forgotten that the era has run, so none may be left out.
@@ -119,13 +197,13 @@ Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& rou
   return gathering;
 }
 
-void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& before) {
-  const Seats& old = before.state.seats;
+void seat_holders(Ledger& opening, const Gathering& gathering) {
+  const Seats old = seats_among(offers_in(gathering));
   std::set<int> unfilled{0, 1, 2};
   Seats seats;
   for (int place = 0; place < kMembers; ++place) {
     const std::optional<Offer>& offer = gathering[place];
-    const auto held = offer ? seat_held(offer->terms, before) : std::nullopt;
+    const auto held = offer ? seat_in(offer->terms, old) : std::nullopt;
     if (!held || unfilled.erase(*held) == 0) continue;
     seats.places[place] = {
         .node = offer->node,
@@ -142,7 +220,8 @@ void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& bef
       seat = {.node = node,
               .ticket = absent.ticket,
               .promised = absent.promised,
-              .stands_for = node == Id{} ? node : absent.stands_for};
+              .stands_for = node == Id{} ? node : absent.stands_for,
+              .handover = absent.handover};
     }
     seat.first = opening.first;
   }

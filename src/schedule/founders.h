@@ -30,9 +30,15 @@ const Offer& most_advanced(std::span<const Offer> offers);
 std::optional<int> seat_held(const Starting& terms, const Ledger& ledger);
 int count_seats_held(std::span<const Offer> offers, const Ledger& ledger);
 
+/// Whether the seat has changed hands, and none of these holds its new ticket or has seen its holder save.
+bool may_be_untaken(const Seat& seat, std::span<const Offer> offers);
+
 /// The holders of two or three tickets in the most advanced of the states. Two are joined by the router that
 /// has that state, or else by the third seat's. Those that are `wanted` get the places that they have there.
-std::optional<Gathering> gather_holders(std::vector<Offer> offers, const PerMember<Id>& wanted);
+/// Failing that, one holder with a leaver and its newcomer, which has never saved its ticket.
+std::optional<Gathering> gather_holders(const std::vector<Offer>& offers, const PerMember<Id>& wanted);
+/// Whether every seat's router has made an offer.
+bool are_all_heard(std::span<const Offer> gathered);
 /// Whether holders that have gathered need no order: every seat's router is there, or two vouch for each
 /// other.
 bool may_start(std::span<const Offer> gathered, const Point& note);
@@ -41,8 +47,8 @@ std::optional<Gathering> gather_era(std::span<const Offer> offers, const Era& er
 /// Those of these routers that have made an offer.
 Gathering gather_routers(std::span<const Offer> offers, const PerMember<Id>& routers);
 
-/// Seats the holders in a ledger that has just begun a generation. `before` is the one that it came from.
-void seat_holders(Ledger& opening, const Gathering& gathering, const Ledger& before);
+/// Seats the holders in a ledger that has just begun a generation. It came from their most advanced.
+void seat_holders(Ledger& opening, const Gathering& gathering);
 /// Seats those that hold that era's tickets. Another router's seat has none.
 void seat_anew(Ledger& opening, const Gathering& gathering, const Era& era);
 

@@ -202,7 +202,9 @@ Founding::Plan Founding::plan_for(const Scene& scene, const std::vector<Offer>& 
 bool Founding::waits_for_the_third(const Scene& scene, const Plan& plan) {
   const std::vector<Offer> offers = offers_in(plan.gathering);
   if (!partnered_since_) partnered_since_ = scene.now;
-  if (offers.size() == kMembers || plan.right == Plan::Right::kEra) return false;
+  const bool have_all_come =
+      plan.right == Plan::Right::kTickets ? are_all_heard(offers) : offers.size() == kMembers;
+  if (have_all_come || plan.right == Plan::Right::kEra) return false;
   const PerMember<Id> routers = plan.right == Plan::Right::kTickets
                                     ? most_advanced(offers).ledger->state.seats.routers()
                                     : scene.conditions.wanted;
@@ -227,7 +229,7 @@ Founding::Opening Founding::open(const Scene& scene, const Plan& plan, const Gen
   if (plan.right == Plan::Right::kEra) {
     seat_anew(opening.ledger, plan.gathering, *era_);
   } else {
-    seat_holders(opening.ledger, plan.gathering, before);
+    seat_holders(opening.ledger, plan.gathering);
     if (is_wound_back) opening.doubt = Doubt::kAhead;
   }
   return opening;

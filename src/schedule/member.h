@@ -82,6 +82,8 @@ class Member {
   /// Nothing starts until an engineer says so, or the third router comes.
   bool needs_order() const { return doubt() != Doubt::kNone; }
   Doubt doubt() const;
+  /// The router that was giving up a seat, if a start may need it since its newcomer may never have saved.
+  std::optional<Id> leaver() const;
   /// Whether it has a vote on every tick from the first uncommitted to the last closed, so that a peer may
   /// go.
   bool votes() const {

@@ -20,7 +20,9 @@ std::optional<Nomination> Member::nomination(MonoTime now, const Conditions& con
   }
   return nominate(seats(), presence, conditions.wanted, conditions.spares, [&](Id router) {
     const Caller* caller = callers_.of(router);
+    // Its disk must be able to show after a power cut whether it took the seat.
     return caller != nullptr && caller->is_starting() && caller->standing.starting->request &&
+           caller->standing.starting->unseated_since != kNoLife &&
            std::ranges::count(conditions.ready, router) > 0;
   });
 }
@@ -49,7 +51,8 @@ std::optional<Claim> Member::next_claim(MonoTime now) const {
                  .node = caller->node,
                  .life = caller->standing.life,
                  .ticket = holds_ticket ? seat.ticket : Ticket{setup_.draw()},
-                 .stands_for = is_move ? nomination_->stands_for : seat.stands_for};
+                 .stands_for = is_move ? nomination_->stands_for : seat.stands_for,
+                 .unseated_since = caller->standing.starting->unseated_since};
   }
   return std::nullopt;
 }

@@ -19,12 +19,28 @@ Doubt Member::doubt() const {
   return has_unfit_partner_ ? Doubt::kThirdMissing : Doubt::kNone;
 }
 
+std::optional<Id> Member::leaver() const {
+  if (is_in_generation_) return std::nullopt;
+  std::vector<Offer> offers{{.terms = offer(), .ledger = &ledger_}};
+  for (const Caller* caller : callers_.current()) {
+    const Ledger* ledger = caller->ledger_of(caller->standing.generation);
+    if (caller->is_starting() && ledger != nullptr)
+      offers.push_back({.terms = *caller->standing.starting, .ledger = ledger});
+  }
+  for (const Seat& seat : most_advanced(offers).ledger->state.seats.places) {
+    if (may_be_untaken(seat, offers)) return seat.handover->node;
+  }
+  return std::nullopt;
+}
+
 Starting Member::offer() const {
   Starting starting{.ticket = papers_.ticket,
                     .number = papers_.number,
                     .point = ledger_.point(),
                     .seen = papers_.seen,
                     .drawn = drawn_ticket() ? papers_.drawn : DrawnTicket{}};
+  if (papers_.unseated_since == archive_.on_disk().unseated_since)
+    starting.unseated_since = papers_.unseated_since;
   founding_.describe(starting, archive_.on_disk().number);
   if (!starting.proposal) starting.request = applicant_.request();
   return starting;
@@ -32,6 +48,7 @@ Starting Member::offer() const {
 
 void Member::begin_life() {
   ++life_.count;
+  if (papers_.unseated_since == kNoLife) papers_.unseated_since = life_;
   is_in_generation_ = false;
   closing_.reset();
   slots_ = Slots(self_, ledger_.next);
@@ -76,6 +93,7 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
   self_ = *seats().place_of(life_);
   first_ = seats()[self_].first;
   papers_.ticket = seats()[self_].ticket;
+  papers_.unseated_since = kNoLife;
   papers_.number = std::max(papers_.number, ledger_.generation.number);
   papers_.era = std::max(papers_.era, ledger_.generation.era);
   archive_.enter(self_);

@@ -56,11 +56,14 @@ struct Papers {
   Point note;                ///< The furthest that it has reached or heard of.
   Milestone answered;        ///< The last that it knew to be on two disks.
   PerMember<SeenSave> seen{};
+  /// This store has taken no seat since that life began. The save that brings a ticket clears it.
+  Life unseated_since;
 
   /// For a store that is damaged, or was copied from elsewhere.
   void drop_tickets() {
     ticket = kNoTicket;
     drawn = {};
+    unseated_since = kNoLife;
   }
 
   bool operator==(const Papers&) const = default;

@@ -40,6 +40,7 @@ struct Starting {
   std::optional<SeatRequest> request;
   std::optional<Proposal> proposal;
   bool has_promised = false;
+  Life unseated_since;  ///< As in Papers, once it is on disk.
 
   bool operator==(const Starting&) const = default;
 };

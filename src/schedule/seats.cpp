@@ -14,6 +14,14 @@ std::optional<int> find_place(const PerMember<Seat>& places, Value Seat::*field,
   return static_cast<int>(found - places.begin());
 }
 
+std::optional<Handover> handover_of(const Seat& seat, const Claim& claim) {
+  if (claim.ticket == seat.ticket || claim.unseated_since == kNoLife) return std::nullopt;
+  // The same newcomer asks again, so it has never saved the last claim's ticket either.
+  if (seat.handover && seat.handover->unseated_since == claim.unseated_since) return seat.handover;
+  if (claim.node == seat.node || seat.node == Id{} || seat.ticket == kNoTicket) return std::nullopt;
+  return Handover{claim.unseated_since, seat.node, seat.ticket, seat.promised, seat.stands_for};
+}
+
 }  // namespace
 
 std::optional<int> Seats::place_of(Id node) const { return find_place(places, &Seat::node, node); }
@@ -44,7 +52,8 @@ void change_seats(Seats& seats, FrameNumber tick, FrameNumber reach, const SeatC
             .first = seats.least_horizon + 1,
             .claimed = tick,
             .promised = claim->ticket == seat.ticket ? seat.promised : 0,
-            .stands_for = claim->stands_for};
+            .stands_for = claim->stands_for,
+            .handover = handover_of(seat, *claim)};
   }
   if (changes.horizon) seats.least_horizon = std::clamp(*changes.horizon, seats.least_horizon, kLastTick - 1);
 }

@@ -38,6 +38,16 @@ struct Life {
 };
 inline constexpr Life kNoLife{};
 
+/// What it takes to undo the claim that issued a seat's ticket, if its newcomer has never saved that.
+struct Handover {
+  Life unseated_since;  ///< As the newcomer's disk had it before the claim.
+  // The leaver's, as in Seat.
+  Id node{};
+  Ticket ticket{};
+  std::uint64_t promised = 0;
+  Id stands_for{};
+};
+
 struct Seat {
   Id node{};
   Ticket ticket{};
@@ -46,6 +56,7 @@ struct Seat {
   FrameNumber claimed = kNoTick;  ///< The tick of its claim. A founder has none.
   std::uint64_t promised = 0;     ///< A generation's number that the ticket's store is known to have saved.
   Id stands_for{};                ///< The wanted router in whose stead a spare sits, or else `node`.
+  std::optional<Handover> handover;
 };
 
 /// Seats a life, which may be a restarted router, one on a new disk, a spare, or the next step of a move.
@@ -55,6 +66,7 @@ struct Claim {
   Life life;
   Ticket ticket{};  ///< The seat's own, if that life holds it.
   Id stands_for{};
+  Life unseated_since;  ///< As on that life's disk.
 };
 
 /// What a batch may change of the seats.

@@ -113,6 +113,76 @@ TEST_F(Moves, AnErasTicketsDoNotFoundItAgainOnceTheSeatsHaveMovedOn) {
   EXPECT_EQ(voters(), std::set<int>());
 }
 
+/// The seat of member 0 is going to member 3.
+class Handovers : public Moves {
+ protected:
+  Handovers() { want({3, 1, 2}); }
+
+  bool is_claimed() const { return logic(1).state().seats[0].node == node_of(3); }
+  /// Returns the newcomer's disk as it was before the claim.
+  Stored await_claim() {
+    Stored before;
+    for (int turns = 0; turns < 1000 && !is_claimed(); ++turns) {
+      before = *process(3)->disk;
+      run_all(2ms);
+    }
+    EXPECT_TRUE(is_claimed());
+    EXPECT_EQ(before.papers.ticket, kNoTicket);
+    return before;
+  }
+  /// Only the newcomer and member 2 have it.
+  std::uint64_t answer_a_take_without_member_1() {
+    run(1s, {2, 3});
+    const std::uint64_t take = press();
+    run(500ms, {2, 3});
+    EXPECT_TRUE(cluster.pressed(take).answered);
+    return take;
+  }
+};
+
+TEST_F(Handovers, WaitUntilTheNewcomersDiskCanShowThatItHasNoSeat) {
+  replace(3, {});
+  run(800ms, {0, 1, 2, 3}, Hitch::kLastsDiskStalled);
+  EXPECT_FALSE(is_claimed());
+  await_claim();
+}
+
+TEST_F(Handovers, AreUndoneIfTheNewcomerNeverSavedThoughItWasSeatedTwice) {
+  const std::uint64_t take = press();
+  run(200ms);
+  const Stored unseated = await_claim();
+  replace(3, unseated);
+  run(900ms, {0, 1, 2, 3}, Hitch::kLastsDiskStalled);
+  ASSERT_EQ(logic(1).state().seats[0].life, logic(3).life());
+  cut_power({0, 1, 2, 3});
+  replace(2, {});
+  run(4s, {0, 1, 2, 3});
+  EXPECT_TRUE(on_time(1) && has(1, take));
+  EXPECT_EQ(voters(), (std::set{1, 2, 3}));
+}
+
+TEST_F(Handovers, AreNotUndoneOnceTheNewcomerHasSavedThoughNobodyHereSawThat) {
+  replace(3, await_claim());
+  run(1500ms, {0, 1, 2, 3}, Hitch::kLastsDiskStalled);
+  const std::uint64_t take = answer_a_take_without_member_1();
+  cut_power({0, 1, 2, 3});
+  replace(3, {});
+  run(10s, {0, 1, 3});
+  EXPECT_EQ(voters(), std::set<int>());
+  run(5s, {0, 1, 2, 3});
+  EXPECT_TRUE(on_time(1) && has(1, take));
+}
+
+TEST_F(Handovers, AreNotUndoneByAnOldDiskOfANewcomerThatWasSeenToSave) {
+  const Stored unseated = await_claim();
+  run_all(2s);
+  answer_a_take_without_member_1();
+  cut_power({0, 1, 3});
+  replace(3, unseated);
+  run(10s, {0, 1, 3});
+  EXPECT_EQ(voters(), std::set<int>());
+}
+
 TEST_F(Moves, AnEraStartsFromWhatItsRoutersHoldAndEndsTheLastOne) {
   const std::uint64_t take = press();
   run_all(200ms);

@@ -618,24 +618,62 @@ TEST_F(MovesOffAir, ByAnOrderFromARouterThatLaggedLeaveTheLogInDoubtUntilAnother
   EXPECT_EQ(logged(), cuts);
 }
 
-/// The stayers have saved the claim, which voids the leaver's ticket, and the newcomer has yet to save its
-/// own.
-TEST_F(MovesOffAir, KnownBugNeedNoOrderIfThePowerAndAStayersDiskGoAsASeatChangesHands) {
-  begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
-  const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
-  for (int step = 0; step < 20'000 && !is_among(seatings.of(kHome).routers, id_of("a/r4")); ++step)
-    studio.world.run_for(1ms);
-  Disk& newcomers = studio.cluster.disk(id_of("a/r4"));
-  newcomers.holds_up_schedules = true;
-  studio.world.run_for(100ms);
-  stop(studio, everyone());
-  newcomers.crash();
-  newcomers.holds_up_schedules = false;
-  studio.cluster.disk(id_of("a/r2")).contents.schedules.clear();
+/// The seat of a/r1 goes to a/r4.
+class SeatChange : public MovesOffAir {
+ protected:
+  Disk& disk(const std::string& router) { return studio.cluster.disk(id_of(router)); }
+  bool await_claim() {
+    begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
+    const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
+    const auto is_claimed = [&] { return is_among(seatings.of(kHome).routers, id_of("a/r4")); };
+    for (int step = 0; step < 20'000 && !is_claimed(); ++step) studio.world.run_for(1ms);
+    return is_claimed();
+  }
+  /// The stayers have saved the claim, which voids the leaver's ticket, and the newcomer has yet to save its
+  /// own.
+  void cut_power() {
+    ASSERT_TRUE(await_claim());
+    disk("a/r4").holds_up_schedules = true;
+    studio.world.run_for(100ms);
+    stop(studio, everyone());
+    disk("a/r4").crash();
+    disk("a/r4").holds_up_schedules = false;
+  }
+  void start_without(const std::string& router) {
+    auto nodes = everyone();
+    std::erase_if(nodes, [&](const std::string& name) { return name == router; });
+    start(studio, nodes);
+  }
+};
+
+TEST_F(SeatChange, NeedsNoOrderIfThePowerAndAStayersDiskGo) {
+  cut_power();
+  disk("a/r2").contents.schedules.clear();
   start(studio, everyone());
-  studio.world.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4"), "nothing");
-  order();
+  studio.world.run_for(4s);
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4");
+  studio.world.run_for(10s);
+  await_seats({"a/r2", "a/r3", "a/r4"});
+  expect_schedule_kept();
+}
+
+TEST_F(SeatChange, NeedsNoOrderIfThePowerGoesAndAStayerStaysOff) {
+  cut_power();
+  start_without("a/r2");
+  studio.world.run_for(10s);
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4");
+  expect_schedule_kept();
+}
+
+TEST_F(SeatChange, NamesTheLeaverIfAStartWaitsForIt) {
+  cut_power();
+  disk("a/r2").contents.schedules.clear();
+  start_without("a/r1");
+  studio.world.run_for(10s);
+  EXPECT_THAT(alarms(studio, "a/r3", "start_needs_order"), HasSubstr("a/r1 was giving up its seat"));
+  EXPECT_THAT(alarms(studio, "a/r2", "start_needs_order"), HasSubstr("a/r1 was giving up its seat"));
+  start(studio, {"a/r1"});
+  studio.world.run_for(6s);
   expect_schedule_kept();
 }
 

@@ -141,13 +141,18 @@ std::string ProductionMember::what_it_lacks() const {
 
 std::string ProductionMember::explain_order(MonoTime now) const {
   const std::vector<Id> away = usher_.out_of_reach(now);
-  const std::string text =
-      away.size() < 2
-          ? explain(member_.doubt())
-          : fmt::format(
-                "It is held by {}, which do not answer. Start them, or order a start on the routers "
-                "that are here, which {}.",
-                list_names(node_.show(), away), loss_by_order(away.size()));
+  std::string text = explain(member_.doubt());
+  if (away.size() >= 2) {
+    text = fmt::format(
+        "It is held by {}, which do not answer. Start them, or order a start on the routers "
+        "that are here, which {}.",
+        list_names(node_.show(), away), loss_by_order(away.size()));
+  } else if (const NodeConfig* leaver = lookup(node_.show().nodes, member_.leaver().value_or(Id{}))) {
+    text = fmt::format(
+        "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
+        "switches. Start that router and the others on their own disks, or order a start from what is left.",
+        leaver->name);
+  }
   return text +
          (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer.");
 }
