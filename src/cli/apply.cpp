@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "catalogue/state.h"
+#include "catalogue/era.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
 #include "cli/stranding.h"
@@ -15,6 +15,7 @@
 #include "show/change.h"
 #include "show/difference.h"
 #include "show/show_file.h"
+#include "show/version_mark.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -25,8 +26,6 @@ using nlohmann::json;
 /// For every node to fetch a version, and to restart if it must.
 constexpr Duration kSpreadPatience = 5s;
 
-constexpr Duration kCataloguePatience = 8s;
-
 struct ApplyOptions {
   std::filesystem::path file;
   bool is_new = false;
@@ -35,6 +34,7 @@ struct ApplyOptions {
   bool is_order = false;
   bool is_dry_run = false;
   bool is_sure = false;
+  std::optional<std::uint64_t> edited_from;
 };
 
 std::string this_user() {
@@ -161,24 +161,6 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
     fmt::print("  These are new, and must join or be started: {}\n", fmt::join(fresh, ", "));
 }
 
-/// Routers that have just started take a few seconds to say so.
-bool does_catalogue_wait(const DeskClient& desk) {
-  const auto waits = [](const json& alarm) {
-    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
-  };
-  const auto votes = [](const json& node) {
-    return !node["metrics"].empty() && node["metrics"][0]["value"] == 1;
-  };
-  for (const MonoTime deadline = real_platform().now() + kCataloguePatience;
-       real_platform().now() < deadline;) {
-    const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
-    if (std::ranges::any_of(status["alarms"], waits)) return true;
-    if (std::ranges::any_of(status["nodes"], votes)) return false;
-    std::this_thread::sleep_for(300ms);
-  }
-  return false;
-}
-
 ShowKey require_key(const Show& show) {
   if (const std::optional<ShowKey> key = read_show_key(show.secrets)) return *key;
   throw InputError(show_key_file(show.secrets).string() +
@@ -222,15 +204,26 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   print_spread(desk, number, show, nullptr);
 }
 
+/// The file is now that version's, so the next edit of it is made from that.
+void mark_applied(const std::filesystem::path& path, const ShowFile& file, ShowId show,
+                  std::uint64_t number) {
+  if (mark_file(path, file.text, show, number)) return;
+  fmt::print(
+      "{} cannot be written, so it does not name this version. Apply an edit of it with --edited-from {}.\n",
+      path.string(), number);
+}
+
 /// The desk's version has this file, but only the catalogue knows what is in force. It makes no version of
 /// that.
-void confirm_unchanged(const ApplyOptions& options, const DeskClient& desk, const ShowFile& file) {
+void confirm_unchanged(const ApplyOptions& options, const DeskClient& desk, const ShowFile& file,
+                       ShowId show) {
   if (options.is_dry_run) {
     if (!fetch_and_confirm_version(desk).second) fail_unconfirmed();
   } else if (const json answer = post_file(desk, file);
              answer["result"] != "applied" || answer["version"] != file.approval.follows) {
-    print_outcome(file, answer);
-    return;
+    return mark_applied(options.file, file, show, print_outcome(file, answer));
+  } else {
+    mark_applied(options.file, file, show, file.approval.follows);
   }
   fmt::print("Version {} has this file already.\n", file.approval.follows);
 }
@@ -254,9 +247,16 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   if (in_force.proposed && !options.is_order)
     refuse({"another file is being applied"}, "Try again in a few seconds.\n");
   const auto prepare = [&](bool is_off_air) {
-    return prepare_change(in_force, options.file, key,
-                          {is_off_air, options.force, this_user(), real_platform().wall(), options.is_order,
-                           stranding.catalogue});
+    ChangeOptions terms{.is_off_air = is_off_air,
+                        .force = options.force,
+                        .by = this_user(),
+                        .now = real_platform().wall(),
+                        .orders_catalogue = options.is_order,
+                        .catalogue = stranding.catalogue,
+                        .host = host_name(),
+                        .edited_from = options.edited_from};
+    if (options.is_order) terms.number = version_after_order(in_force.number);
+    return prepare_change(in_force, options.file, key, terms);
   };
   Change next;
   std::vector<std::string> bars;
@@ -269,7 +269,7 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   check_stills(*next.to, next.from.get());
 
   if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order && stranding.productions.empty())
-    return confirm_unchanged(options, desk, next.file);
+    return confirm_unchanged(options, desk, next.file, key.id);
   std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
   std::ranges::copy(stranding.losses, std::back_inserter(lines));
   if (options.is_order && !stranding.catalogue)
@@ -294,12 +294,23 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   }
   fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
              fmt::join(lines, "\n  "));
+  if (!next.undone.empty()) {
+    fmt::print("It was edited from an earlier version, and so undoes these:\n  {}\n",
+               fmt::join(next.undone, "\n  "));
+  }
+  if (!next.undone.empty() && !options.force) {
+    refuse({"the file would undo later edits"},
+           fmt::format("`framelock show` prints the file in force: make the change to that. To undo those "
+                       "edits, add --edited-from {}.\n",
+                       in_force.number));
+  }
   if (!bars.empty() && !options.restart)
     refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
   if (leaves_dead_hub && !options.force)
     refuse({"the catalogue needs an order"}, "--force gives the orders, and loses what they may.\n");
   if (options.is_dry_run) return;
   const std::uint64_t number = print_outcome(next.file, post_file(desk, next.file));
+  mark_applied(options.file, next.file, key.id, number);
   for (const std::string& production : stranding.productions) {
     if (options.force) {
       order_start(desk, production, false);
@@ -336,15 +347,20 @@ void add_apply(CLI::App& app) {
   command->add_option("FILE", options->file, "The new show file")->required();
   auto* is_new =
       command->add_flag("--new", options->is_new, "Found the show, with this as its first version");
-  auto* force =
-      command->add_flag("--force", options->force,
-                        "Take away even what is on air, booked or locked, or is held by dead routers");
+  auto* force = command->add_flag(
+      "--force", options->force,
+      "Take away even what is on air, booked or locked, or is held by dead routers, and undo later edits");
   force->excludes(is_new);
   command
       ->add_flag("--start-catalogue", options->is_order,
                  "Start the catalogue again, when two of its routers are lost")
       ->needs(force);
   command->add_flag("--restart", options->restart, "Make a change that costs frames, such as a new rate")
+      ->excludes(is_new);
+  command
+      ->add_option("--edited-from", options->edited_from,
+                   "The version that the file was edited from, if its last line does not say")
+      ->check(CLI::PositiveNumber)
       ->excludes(is_new);
   command->add_flag("--dry-run", options->is_dry_run, "Only print what it would do");
   command->add_flag("--yes", options->is_sure, "Do not ask before leaving a show that has been founded")
@@ -359,7 +375,7 @@ void add_show(CLI::App& app) {
   const auto desk = std::make_shared<DeskClient>(*command);
   command->callback([desk] {
     const auto [version, is_confirmed] = fetch_and_confirm_version(*desk);
-    fmt::print("{}", version.file.text);
+    fmt::print("{}", with_mark(version.file.text, version.show, version.number));
     fmt::print(stderr, "Version {} of show {}, by {}.\n", version.number, to_string(version.show),
                version.file.approval.by);
     if (!is_confirmed) fail_unconfirmed();

@@ -3,11 +3,17 @@
 #include <fmt/ranges.h>
 
 #include <set>
+#include <thread>
 
 #include "catalogue/state.h"
+#include "io/platform.h"
 
 namespace framelock {
 namespace {
+
+using nlohmann::json;
+
+constexpr Duration kCataloguePatience = 8s;
 
 struct Roll {
   std::set<std::string> answering;
@@ -15,13 +21,13 @@ struct Roll {
 };
 
 Roll call_roll(const DeskClient& desk) {
-  const nlohmann::json status = nlohmann::json::parse(desk.get("/v1/status?metric=seat").body);
+  const json status = json::parse(desk.get("/v1/status?metric=seat").body);
   Roll roll;
-  for (const nlohmann::json& node : status.at("nodes")) {
+  for (const json& node : status.at("nodes")) {
     if (node.at("up") == true) roll.answering.insert(node.at("name"));
   }
-  for (const nlohmann::json& node : status.at("nodes")) {
-    for (const nlohmann::json& seat : node.at("metrics")) {
+  for (const json& node : status.at("nodes")) {
+    for (const json& seat : node.at("metrics")) {
       const std::string router = seat.at("labels").at("router");
       if (!roll.answering.contains(router)) roll.silent_seats[seat["labels"].at("production")].insert(router);
     }
@@ -30,6 +36,23 @@ Roll call_roll(const DeskClient& desk) {
 }
 
 }  // namespace
+
+bool does_catalogue_wait(const DeskClient& desk) {
+  const auto waits = [](const json& alarm) {
+    return alarm["kind"] == "start_needs_order" && alarm["subject"] == catalogue::kName;
+  };
+  const auto votes = [](const json& node) {
+    return !node["metrics"].empty() && node["metrics"][0]["value"] == 1;
+  };
+  for (const MonoTime deadline = real_platform().now() + kCataloguePatience;
+       real_platform().now() < deadline;) {
+    const json status = json::parse(desk.get("/v1/status?metric=catalogue_votes").body);
+    if (std::ranges::any_of(status["alarms"], waits)) return true;
+    if (std::ranges::any_of(status["nodes"], votes)) return false;
+    std::this_thread::sleep_for(300ms);
+  }
+  return false;
+}
 
 Stranding find_stranding(const DeskClient& desk, const Show& next) {
   Roll roll = call_roll(desk);
@@ -47,11 +70,13 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
                     production.name, fmt::join(silent, ", "), loss_by_order(silent.size())));
   }
   const std::set<std::string>& silent = roll.silent_seats[std::string(catalogue::kName)];
-  if (silent.size() < 2) return stranding;
+  // Its routers may answer and still wait, as when the power has failed in the middle of an earlier order.
+  if (silent.size() < 2 && (stranding.productions.empty() || !does_catalogue_wait(desk))) return stranding;
+  const std::string plight = silent.size() < 2
+                                 ? "cannot start from its routers' disks"
+                                 : fmt::format("is held by {}, which do not answer", fmt::join(silent, ", "));
   stranding.losses.push_back(fmt::format(
-      "the catalogue is held by {}, which do not answer, so it needs an order, which drops any version that "
-      "this desk lacks",
-      fmt::join(silent, ", ")));
+      "the catalogue {}, so it needs an order, which drops any version that this desk lacks", plight));
   for (const Id hub : next.hub_order)
     std::ranges::copy_if(next.sites.at(hub).routers, std::back_inserter(others), answers);
   Routers& routers = stranding.catalogue.emplace(next.wanted_catalogue);

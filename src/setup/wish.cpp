@@ -90,8 +90,14 @@ std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show,
   if (key) {
     const ChangeOptions options{.is_off_air = kind_ == Kind::kStartOffAir,
                                 .by = by_nodes(kind_ == Kind::kReload ? "reload" : "start"),
-                                .now = now};
+                                .now = now,
+                                .host = host_name(),
+                                .is_reload = true};
     Change change = prepare_change(in_force, file_.path(), *key, options, names_);
+    if (!change.undone.empty()) {
+      throw InputError(fmt::format("it would undo later edits: {}. `framelock show` prints the file in force",
+                                   fmt::join(change.undone, "; ")));
+    }
     if (file_.is_edited() || change.file.stills != in_force.file.stills) {
       refusal_.clear();
       return std::move(change.file);

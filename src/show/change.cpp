@@ -3,9 +3,12 @@
 #include <fmt/core.h>
 
 #include "show/address_kind.h"
+#include "show/edits.h"
 #include "show/input_error.h"
 #include "show/reload.h"
 #include "show/secrets.h"
+#include "show/setting.h"
+#include "show/version_mark.h"
 
 namespace framelock {
 namespace {
@@ -29,6 +32,21 @@ ShowPtr with_hosts(const Version& version, const std::filesystem::path& file, co
   return hosts == version.file.hosts ? plain : read_show(version, {.origin = file, .hosts = hosts});
 } catch (const InputError&) {
   return plain;  // A name has taken the address of something that is leaving.
+}
+
+Edit edit_of(const std::filesystem::path& file, const Approval& approval, const ChangeOptions& options) {
+  // A file that productions are asked about is first proposed, in a version of its own.
+  const std::uint64_t next = approval.follows + (approval.asked.empty() ? 1 : 2);
+  std::error_code gone;
+  const std::string origin = options.host + ":" + std::filesystem::canonical(file, gone).string();
+  return {options.number.value_or(next), options.by, origin, options.is_reload};
+}
+
+SeenEdits seen_by(const std::filesystem::path& file, const Version& packed, const ChangeOptions& options) {
+  if (options.edited_from) return {*options.edited_from, *options.edited_from};
+  const std::string text = read_text_file(file);
+  if (without_marks(text) != packed.file.text) throw InputError(file.string() + ": changed as it was read");
+  return {.text = marked_version(text, packed.show)};
 }
 
 }  // namespace
@@ -63,8 +81,11 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   next.file.approval.orders_catalogue = options.orders_catalogue;
   next.file.approval.is_forced = options.force;
   if (!options.force) next.file.approval.asked = productions_to_ask(*from, *to);
+  const Edit edit = edit_of(file, next.file.approval, options);
+  next.file.edits = edits_after(in_force.file, next.file, edit);
   sign(next.file, key.id, key.key);
-  return {std::move(next.file), from, to};
+  auto undone = undone_edits(in_force.file, next.file, edit, seen_by(file, next, options));
+  return {std::move(next.file), from, to, std::move(undone)};
 }
 
 ShowFile prepare_order(const Version& in_force, const ShowKey& key, const std::string& by) {

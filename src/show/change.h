@@ -15,12 +15,19 @@ struct ChangeOptions {
   bool orders_catalogue = false;  ///< As in Approval. It needs `force`.
   /// In place of its pinned routers, unless the file names some.
   std::optional<std::array<Id, 3>> catalogue;
+  std::string host;        ///< The machine that has the file.
+  bool is_reload = false;  ///< A node applies its own file, which it does not mark.
+  /// The author's word that the file was edited from this version, whatever its mark says.
+  std::optional<std::uint64_t> edited_from;
+  std::optional<std::uint64_t> number;  ///< Of the version that it is to be, if an order skips to that.
 };
 
 struct Change {
   ShowFile file;  ///< Signed.
   ShowPtr from;
   ShowPtr to;
+  /// The edits that it would undo, which were made since the version that it was edited from.
+  std::vector<std::string> undone;
 };
 
 /// Throws an InputError if the file has a mistake, or may not follow `in_force`.

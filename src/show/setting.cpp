@@ -97,20 +97,22 @@ std::string as_written(const toml::node& node) {
   return fmt::format("[{}]", fmt::join(items, ", "));
 }
 
-void flatten(const toml::node& node, std::vector<std::string> key, FlatSettings& flat) {
+void flatten(const toml::node& node, std::vector<std::string> key, FlatSettings& flat, FlatSettings& order) {
   const auto is_table = [](const toml::node& item) { return item.is_table(); };
   if (const auto* table = node.as_table()) {
     for (key.emplace_back(); const auto& [word, value] : *table) {
       key.back() = word.str();
-      flatten(value, key, flat);
+      flatten(value, key, flat, order);
     }
   } else if (const auto* items = node.as_array();
              items != nullptr && std::any_of(items->begin(), items->end(), is_table)) {
     const std::string kind = key.back();
+    std::string before;
     for (int place = 1; const toml::node& item : *items) {
       const toml::node_view entry(item);
       key.back() = kind + " " + entry["id"].value_or(entry["name"].value_or(std::to_string(place++)));
-      flatten(item, key, flat);
+      order[key] = std::exchange(before, key.back());
+      flatten(item, key, flat, order);
     }
   } else {
     flat[key] = as_written(node);
@@ -121,8 +123,16 @@ void flatten(const toml::node& node, std::vector<std::string> key, FlatSettings&
 
 FlatSettings flatten_settings(std::string_view text) {
   FlatSettings flat;
-  flatten(toml::parse(text), {}, flat);
+  FlatSettings order;
+  flatten(toml::parse(text), {}, flat, order);
   return flat;
+}
+
+FlatSettings flatten_order(std::string_view text) {
+  FlatSettings flat;
+  FlatSettings order;
+  flatten(toml::parse(text), {}, flat, order);
+  return order;
 }
 
 std::string read_text_file(const std::filesystem::path& file) {

@@ -26,6 +26,8 @@ std::string read_text_file(const std::filesystem::path& file);
 using FlatSettings = std::map<std::vector<std::string>, std::string>;
 /// A table in a list goes by its `id` or `name`, or else by its place. The text must be TOML.
 FlatSettings flatten_settings(std::string_view text);
+/// For each table in a list, the one before it, such as "venue wembley", or "" for the first.
+FlatSettings flatten_order(std::string_view text);
 
 /// A place in a TOML file: a table, a list, a value, or a key that the file leaves out.
 ///

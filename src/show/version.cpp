@@ -4,6 +4,7 @@
 #include "show/file_parts.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "show/version_mark.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -43,13 +44,13 @@ Pins pins_of(const Show& show, const Pins& before) {
 }
 
 /// Returns the show too, so that the caller can find its stills.
-std::pair<ShowFile, Show> pack(std::string text, const std::filesystem::path& origin,
+std::pair<ShowFile, Show> pack(const std::string& text, const std::filesystem::path& origin,
                                const ShowFile* in_force, const NameService& names) {
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
   Show show = parse_pinned_show(text, origin, &hosts, before.pins);
-  ShowFile file{.text = std::move(text),
+  ShowFile file{.text = without_marks(text),
                 .hosts = hosts.to_text(),
                 .pins = pins_of(show, before.pins),
                 .show_key = before.show_key};
@@ -115,8 +116,8 @@ ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowF
   return pack(read_text_file(file), file, in_force, ask_if_new).first;
 }
 
-ShowFile pack_show_text(std::string text, const ShowFile* in_force) {
-  return pack(std::move(text), LocalSettings{}.origin, in_force, no_names).first;
+ShowFile pack_show_text(const std::string& text, const ShowFile* in_force) {
+  return pack(text, LocalSettings{}.origin, in_force, no_names).first;
 }
 
 ShowPtr read_show(const Version& version, const LocalSettings& local) {

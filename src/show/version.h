@@ -28,6 +28,23 @@ struct Approval {
   bool operator==(const Approval&) const = default;
 };
 
+/// The act that last changed some setting, comment or picture (show/edits.h).
+struct Edit {
+  std::uint64_t version = 0;  ///< The first to have it in force.
+  std::string by;
+  std::string origin;  ///< The host and path of the file.
+  bool is_reload = false;
+
+  bool operator==(const Edit&) const = default;
+};
+
+struct Edits {
+  std::map<std::string, Edit> last;  ///< By subject. What is as in version 1 has none.
+  std::optional<Edit> forgotten;     ///< Stands for those that were dropped for room, on every other subject.
+
+  bool operator==(const Edits&) const = default;
+};
+
 struct ShowFile {
   std::string text;
   std::map<std::string, Buffer> stills;  ///< By name, such as "still/slate.png".
@@ -35,6 +52,7 @@ struct ShowFile {
   Pins pins;
   PublicKey show_key{};  ///< It must sign the next file.
   Approval approval;     ///< No part of the digest.
+  Edits edits;
 
   bool operator==(const ShowFile&) const = default;
 };
@@ -73,7 +91,7 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force,
 ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
                                   const NameService& names = ask_briefly);
 /// The same with no disk or name service, so with no stills' files and no host names.
-ShowFile pack_show_text(std::string text, const ShowFile* in_force = nullptr);
+ShowFile pack_show_text(const std::string& text, const ShowFile* in_force = nullptr);
 
 /// Touches no disk or name service.
 ShowPtr read_show(const Version& version, const LocalSettings& local = {});

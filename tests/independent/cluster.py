@@ -78,7 +78,10 @@ class Cluster:
             time.sleep(0.1)
 
     def apply(self, text: str) -> None:
-        (self._folder / "show.toml").write_text(text)
+        """As an edit of the file, which keeps the line that names its version."""
+        file = self._folder / "show.toml"
+        marks = [line for line in file.read_text().splitlines() if line.startswith("# Edited from version")]
+        file.write_text("\n".join([text, *marks]))
         self.command("apply", "show.toml")
 
     def reload(self, text: str) -> None:

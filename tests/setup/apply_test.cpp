@@ -1,6 +1,4 @@
 // A show on several machines, each of which is a folder here, as the manual has an engineer run it.
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -150,11 +148,56 @@ TEST_F(LiveApply, TakesNoWordOfWhatIsInForceFromADeskThatReachesNoRouter) {
   EXPECT_THAT(shown.output, AllOf(HasSubstr(first), HasSubstr("a later version may be in force")));
 }
 
-TEST_F(LiveApply, KnownBugAnEditOfAnEarlierVersionUndoesNoLaterOne) {
-  ASSERT_EQ(apply(replaced(first, "cameras = 4", "cameras = 5")).status, 0);
-  apply(replaced(first, "outputs = 2", "outputs = 3"));
-  const std::string in_force = succeed({"show", "-s", file});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(in_force, HasSubstr("cameras = 5")), "cameras = 5");
+TEST_F(LiveApply, AnEditOfAnEarlierVersionUndoesNoLaterOneUnlessItIsToldTo) {
+  const std::string more_cameras = replaced(first, "cameras = 4", "cameras = 5");
+  const std::string more_outputs = replaced(first, "outputs = 2", "outputs = 3");
+  ASSERT_EQ(apply(more_cameras).status, 0);
+  const Outcome refused = apply(more_outputs);
+  EXPECT_EQ(refused.status, 1);
+  EXPECT_THAT(refused.output, AllOf(HasSubstr("set venue v1: cameras = 5"), HasSubstr("--edited-from 2")));
+  ASSERT_THAT(succeed({"show", "-s", file}), HasSubstr(more_cameras + "# Edited from version 2 of show "));
+
+  EXPECT_EQ(apply(more_outputs, {"--edited-from", "2"}).status, 0);
+  EXPECT_EQ(apply(more_cameras, {"--edited-from", "2"}).status, 1);
+  EXPECT_THAT(apply(more_cameras, {"--force"}).output, AllOf(HasSubstr("outputs = 3"), HasSubstr("Applied")));
+}
+
+TEST_F(LiveApply, TakesEditAfterEditOfOneFile) {
+  for (const auto& [from, to] : {std::pair("= 4\n", "= 6\n"), {"= 6\n", "= 4\n"}, {"= 4\n", "= 5\n"}}) {
+    const Outcome outcome = apply(replaced(read_text_file(file), from, to));
+    EXPECT_THAT(outcome.output, HasSubstr("Applied"));
+  }
+}
+
+TEST_F(LiveApply, FinishesAForcedMoveThatAPowerCutHasInterrupted) {
+  const std::vector<std::string> others{"h/r4", "h/r5", "h/r6"};
+  const std::string addresses = fmt::format(
+      R"(:7300" }}, {{ address = "{0}:7600" }}, {{ address = "{0}:7700" }}, {{ address = "{0}:7800" }})", ip);
+  ASSERT_EQ(apply(replaced(first, ":7300\" }", addresses)).status, 0);
+  for (const std::string& router : others) join("router", router);
+  for (const std::string router : {"h/r1", "h/r2"}) nodes.erase(router);
+  const std::string routers = "routers = [\"h/r4\", \"h/r5\", \"h/r6\"]\n";
+  const std::string moved = read_text_file(file) + routers + "[catalogue]\n" + routers;
+  ASSERT_TRUE(eventually([&] {
+    return apply(moved, {"--dry-run"}).output.find("the catalogue needs an order") != std::string::npos;
+  }));
+
+  {
+    const Child order({FRAMELOCK_PROGRAM, "apply", file, "--force"}, scratch / "order");
+    for (int looks = 0; looks < 20'000 && logs().find("version 1000001") == std::string::npos; ++looks)
+      std::this_thread::sleep_for(1ms);
+    // The desk gathers the catalogue's tickets in its next round, so the routers have only the version.
+    nodes.at("h/desk").signal(SIGKILL);
+    std::this_thread::sleep_for(500ms);
+    for (auto& [name, node] : nodes) node.signal(SIGKILL);
+  }
+  start("venue", "v1");
+  start("receiver", "h/receiver");
+  start("desk", "h/desk");
+  for (const std::string router : {"h/r3", "h/r4", "h/r5", "h/r6"}) start("router", router);
+  ASSERT_TRUE(status_says("start_needs_order")) << status();
+  EXPECT_THAT(succeed({"apply", file, "--force"}), HasSubstr("world is live")) << status();
+  EXPECT_TRUE(can_take("world/out2", "v1/cam3")) << status();
 }
 
 TEST_F(LiveApply, PromisesARestartForANewAddressButNotForANewStore) {
@@ -242,7 +285,7 @@ camera = {{ name = "main", rtp = "{}:5004", format = "jpeg 64x64" }})",
   };
   const std::string second = fmt::format(R"({{ to = "{}:5008" }})", ip);
   ASSERT_EQ(apply(with(fmt::format(R"({{ to = "{}:5006" }}, {})", ip, second))).status, 0);
-  ASSERT_EQ(apply(with(second)).status, 0);
+  ASSERT_EQ(apply(with(second), {"--edited-from", "2"}).status, 0);
 
   const fs::path machine = folder_of("h/receiver");
   nodes.erase("h/receiver");

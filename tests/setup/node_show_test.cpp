@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "io/host_name.h"
 #include "io/store.h"
 #include "migration/notes.h"
 #include "setup/founding.h"
@@ -15,6 +16,7 @@
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/shows.h"
+#include "show/version_mark.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
 
@@ -350,6 +352,31 @@ TEST_F(Folder, NeverUndoesAnothersChange) {
   expect_running(farther, "");
   reload(replaced(farther, "outputs = 3", "outputs = 4"));
   EXPECT_TRUE(request);
+}
+
+TEST_F(Folder, ReloadsNoOldCopyThatHasReplacedAFileWhichWasApplied) {
+  apply_elsewhere(farther);
+  const std::string marked = with_mark(farther, in_force.show, in_force.number);
+  edit(marked);
+  node->take(in_force);
+  expect_running(farther, "");
+  reload(replaced(first, "outputs = 3", "outputs = 4"));
+  EXPECT_FALSE(request);
+  expect_running(farther, "set network: delay_ms = 70");
+  reload(replaced(marked, "delay_ms = 70", "delay_ms = 60"));
+  EXPECT_TRUE(request);
+}
+
+TEST_F(Folder, AFileThatWasReloadedMayBeEditedAndAppliedButNoOldCopyOfIt) {
+  reload(farther);
+  commit();
+  const auto undone = [&](const fs::path& path) {
+    return prepare_change(in_force, path, read_show_key(scratch / "secrets").value(), {.host = host_name()})
+        .undone;
+  };
+  edit(first);
+  EXPECT_THAT(undone(file), testing::IsEmpty());
+  EXPECT_THAT(undone(scratch.write("copy.toml", first)), testing::ElementsAre(HasSubstr("delay_ms = 70")));
 }
 
 TEST_F(Folder, AsksAgainAfterAnotherFileHasBeenRefusedButNotAfterItHasBeenApplied) {
