@@ -156,6 +156,8 @@ The last column names what a later entry has replaced.
 | [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
+| [bug-an-apply-undoes-another](bug-an-apply-undoes-another.md) | How `apply` knows which version a file was edited from, and what it would undo. | |
+| [bug-power-cut-as-a-seat-changes-hands](bug-power-cut-as-a-seat-changes-hands.md) | Why a newcomer may not save its ticket before the claim, and what it saves instead. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |

@@ -6,7 +6,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | schedules and logs | test |
 | --- | --- |
 | A disk put back to when its partner dropped out | `Starts.KnownBug*` |
-| A power cut and a lost disk as a seat changes hands | `MovesOffAir.KnownBug*`. The mend is for the newcomer to save a ticket before the claim |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
 | A rehearsal's store at the upgrade | `KnownBug.ARehearsalThatBegan*`. `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost |
@@ -20,8 +19,6 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | --- | --- |
 | A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
 | Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| A forced move that a power cut interrupts is not finished by the same command | None. `find_stranding` looks only for silent seats, and the catalogue is by then on routers that answer |
-| An edit of an earlier version undoes a later one | `LiveApply.KnownBugAnEdit*`. The file itself must name its version: a note beside the key would not tell apart two engineers who share a folder |
 | A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
 
 | wrong or missing pictures and sound | test |
