@@ -81,7 +81,7 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | [A skipped frame](bug-drills-stall-each-other.md) after a router's restart, in `LiveDrill.BadRouters` | 12 live runs were clean |
-| A frame of sound is silent in `LiveSlow/LiveLipSync`, at 12 frames a second, just after a router's kill and a cut | It failed 3 of 11 live runs, all within a frame of one place, so load is not the cause. In one, the receiver counted a frame of sound as incomplete |
+| [Both gateways left out one frame of a free sound](bug-uneven-sound-starts-late.md), at 12 frames a second on a very busy machine | Seen in 2 of 24 live runs. Not traced |
 | [One frame that neither twin receiver sent](independent-check.md#records-of-the-testers-own), as two routers came back from a power cut | Not tried |
 | [A desk said `absent`](independent-check.md#records-of-the-testers-own) of an output whose hub was cut off, and was airing its fallback still | Not tried |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |

@@ -1,7 +1,6 @@
 #include "rtp/sample_rate_meter.h"
 
 #include <algorithm>
-#include <boost/range/adaptor/reversed.hpp>
 #include <cmath>
 #include <limits>
 #include <span>
@@ -99,10 +98,10 @@ SampleRateMeter::Step SampleRateMeter::without_jumps() const {
 
 /// The line that no packet is ahead of, and that is nearest to them all (Moon, Skelly and Towsley). It is the
 /// edge of their convex hull that spans the middle.
-SampleRateMeter::Step SampleRateMeter::along_the_quickest() const {
+SampleRateMeter::Step SampleRateMeter::along_the_quickest(std::size_t newest) const {
   std::vector<Step> sums(1);
-  for (const Step& each : boost::adaptors::reverse(steps_))
-    sums.push_back({sums.back().seconds + each.seconds, sums.back().gain + each.gain});
+  for (std::size_t at = newest; at-- > 0;)
+    sums.push_back({sums.back().seconds + steps_[at].seconds, sums.back().gain + steps_[at].gain});
   const std::size_t middle = sums.size() / 2;
   double slope = std::numeric_limits<double>::max();
   for (const Step& from : std::span(sums).first(middle)) {
@@ -118,7 +117,7 @@ void SampleRateMeter::judge() {
   // A true drift shows both ways. A lasting jump passes for one only in the second, and a sender that creeps
   // late and then catches up only in the first.
   const auto drift_in = [](const Step& all) { return all.gain / std::max(all.seconds, kLeastSeconds); };
-  drift_ = std::ranges::min(drift_in(without_jumps()), drift_in(along_the_quickest()), {},
+  drift_ = std::ranges::min(drift_in(without_jumps()), drift_in(along_the_quickest(steps_.size())), {},
                             [](double drift) { return std::abs(drift); });
 
   const int needed = is_right_.value_or(false) ? kRunOnceRight : kRun;
@@ -131,8 +130,17 @@ void SampleRateMeter::judge() {
   }
   other_rate_.reset();
   if (length == needed) other_rate_ = nearest_usual_rate(kSampleRate + run.gain / run.seconds);
-  if (length == 0) changed_to_.reset();
-  is_right_ = length == 0 || (is_right_.value_or(false) && !other_rate_);
+
+  // Uneven bursts can put every single step out. Their error does not add up, and that of another rate does.
+  steps_in_doubt_ = std::min(steps_in_doubt_ + 1, steps_.size());
+  const double mean_gain = along_the_quickest(steps_in_doubt_).gain / static_cast<double>(steps_in_doubt_);
+  if (other_rate_) {
+    is_right_ = false;
+  } else if (length == 0 || std::abs(mean_gain) <= kMostGain) {
+    is_right_ = true;
+    steps_in_doubt_ = 0;
+    changed_to_.reset();
+  }
 }
 
 }  // namespace framelock::rtp

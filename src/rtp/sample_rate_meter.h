@@ -21,7 +21,7 @@ class SampleRateMeter {
   /// Packets are taken `now`, in order, though their arrivals may not be.
   void add(ShowTime now, ShowTime arrival, std::uint32_t timestamp);
 
-  /// It has been seen to keep time, and not since to have another rate. Empty for the first half second.
+  /// It has been seen to keep time, and not since to have another rate. Empty until it has shown either.
   std::optional<bool> is_right() const { return changed_to_ ? false : is_right_; }
   /// Samples a second, if that is over 1% from the show's.
   std::optional<int> other_rate() const { return changed_to_ ? changed_to_ : other_rate_; }
@@ -54,9 +54,9 @@ class SampleRateMeter {
   /// The seconds that a source of that rate has gained from one packet to the other.
   static double gain_at(int rate, const Quickest& from, const Quickest& to);
   static Step step(const Quickest& from, const Quickest& to);
-  /// Two ways to sum up all the steps.
+  /// Two ways to sum up the steps: all of them, or so many of the newest.
   Step without_jumps() const;
-  Step along_the_quickest() const;
+  Step along_the_quickest(std::size_t newest) const;
   void judge();
   void add_to_slice(ShowTime now, const Quickest& packet);
   bool keeps_to(std::size_t usual_rate) const;
@@ -66,6 +66,7 @@ class SampleRateMeter {
   std::optional<Quickest> quickest_;
   std::optional<Quickest> last_;
   boost::circular_buffer<Step> steps_{kSteps};  ///< The newest first.
+  std::size_t steps_in_doubt_ = 0;              ///< Since it was last seen to keep time.
   std::optional<bool> is_right_;
   std::optional<int> other_rate_;
   double drift_ = 0;

@@ -193,6 +193,57 @@ TEST(TwoLeggedSound, KnownBugAFreeOneLosesNoFrameWhenItsEarlyLegFails) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
 }
 
+/// A frame's samples at a time, at 12 frames a second, and each burst up to 15 ms late. GStreamer and ffmpeg
+/// send so.
+void send_uneven_bursts(SoundGateway& gateway, double rate, unsigned seed, Duration length) {
+  Microphone microphone{.format = kMono, .rate = rate, .packet_samples = 400, .burst = 4000};
+  Ways ways(seed);
+  while (gateway.timebase.show(gateway.now) < kKickOff + length) {
+    const Duration late = from_ms(ways.between(0, 15));
+    for (int packet = 0; packet < microphone.burst / microphone.packet_samples; ++packet) {
+      const Datagram datagram = microphone.next();
+      gateway.receive(datagram.sent + late, datagram.bytes);
+    }
+  }
+}
+
+const Rate kSlowRate = Rate::parse("12").value();
+constexpr unsigned kUnevenSeeds = 100;
+
+TEST(UnevenBursts, AFreeSoundStartsOnceItsRateOutweighsThem) {
+  double latest_s = 0;
+  for (unsigned seed = 0; seed < kUnevenSeeds; ++seed) {
+    SoundGateway gateway(kMono, Timing::kArrival, kSlowRate);
+    send_uneven_bursts(gateway, kSampleRate, seed, 5s);
+    ASSERT_FALSE(gateway.frames.empty()) << seed;
+    latest_s = std::max(latest_s, gateway.instant(gateway.frames.begin()->first, 0));
+  }
+  RecordProperty("latest_ms", static_cast<int>(latest_s * 1000));
+  // 15 ms is 1% of 1.5 s, and the first quarter of a second only gives the starting point.
+  EXPECT_LT(latest_s, 1.75);
+}
+
+TEST(UnevenBursts, ALockedSoundGoesOnAsItBegan) {
+  int broken = 0;
+  for (unsigned seed = 0; seed < kUnevenSeeds; ++seed) {
+    SoundGateway gateway(kMono, Timing::kSt2110, kSlowRate);
+    send_uneven_bursts(gateway, kSampleRate, seed, 5s);
+    ASSERT_FALSE(gateway.frames.empty()) << seed;
+    broken += gateway.missing() > 0 ? 1 : 0;
+  }
+  EXPECT_EQ(broken, 0);
+}
+
+TEST(UnevenBursts, HideNoOtherRate) {
+  for (const int rate : {32'000, 44'100, 96'000}) {
+    for (unsigned seed = 0; seed < kUnevenSeeds; ++seed) {
+      SoundGateway gateway(kMono, Timing::kArrival, kSlowRate);
+      send_uneven_bursts(gateway, rate, seed, 5s);
+      EXPECT_EQ(gateway.frames.size(), 0) << rate << ", seed " << seed;
+    }
+  }
+}
+
 struct Change {
   int rate = 0;
   Duration pause{};  ///< The timestamps leave it out.
