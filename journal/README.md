@@ -171,6 +171,8 @@ The last column names what a later entry has replaced.
 | --- | --- |
 | [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
 | [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
+| [uneven-sound-starts-late](bug-uneven-sound-starts-late.md) | A sound in uneven bursts was silent for its first seconds. |
+| [panel-test-hung](bug-panel-test-hung.md) | A test of panels checked a cut before it aired, and the next one tried for ever. |
 | [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
 | [hand-off-garbles-sixteen-channels](bug-hand-off-garbles-sixteen-channels.md) | The hand-off garbled a loud level of 16 channels. |

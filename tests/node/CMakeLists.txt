@@ -1,6 +1,7 @@
 # Tests that meet the running program as outside clients do. They need `npm ci`, which `make test` runs.
 function(add_node_test name file label)
-  add_test(NAME ${name} COMMAND node ${CMAKE_CURRENT_SOURCE_DIR}/${file}.test.js)
+  add_test(NAME ${name} COMMAND node --import ${CMAKE_CURRENT_SOURCE_DIR}/watchdog.js
+    ${CMAKE_CURRENT_SOURCE_DIR}/${file}.test.js)
   set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 600 RUN_SERIAL ON
     ENVIRONMENT "FRAMELOCK_PROGRAM=$<TARGET_FILE:framelock>;GST_CAMERA=$<TARGET_FILE:gst_camera>")
   if(label STREQUAL "console")

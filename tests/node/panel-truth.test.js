@@ -70,7 +70,9 @@ async function interrogate(output, source) {
 /** Sends a connect until it is acknowledged. @param {Panel} panel @param {number} output @param {number} source */
 async function connect(panel, output, source) {
   const [done, refused] = [crosspoint(0x04, output, source), RegExp(`100203000.0${output}`)];
+  const deadline = Date.now() + 60_000;
   do {
+    assert.ok(Date.now() < deadline, `every connect of source ${source} to output ${output} was refused`);
     panel.heard = "";
     panel.send(crosspoint(0x02, output, source));
     await eventually(() => panel.heard.includes(done) || refused.test(panel.heard));
@@ -166,6 +168,8 @@ describe("panels and lamps are told the truth", () => {
     for (const address of [show.ip, SECOND_IP]) {
       const [owner, other] = [new Panel(show.ip, address), new Panel(show.ip, address)];
       await connect(owner, SPARE, 2);
+      // A connect is acknowledged before its frame airs.
+      await airs("world/spare", "v1/c");
       owner.send(crosspoint(0x0c, SPARE, 5));
       await other.expect(framed(0x0d, 0, 3, 0, SPARE, 5));
       other.send(crosspoint(0x02, SPARE, 3));

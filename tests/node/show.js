@@ -13,6 +13,25 @@ export const PROGRAM = path.resolve(process.env.FRAMELOCK_PROGRAM ?? "build/fram
 export const ROOT = path.resolve(new URL("../..", import.meta.url).pathname);
 export const ROUTERS = ["london/r1", "london/r2", "london/r3"];
 
+/** Longer than `eventually` tries, so that one of those inside another wait is the first to fail. */
+const LONGEST_WAIT_MS = 120_000;
+
+/**
+ * Fails, and says what it waited for, if the promise never settles.
+ * @template T
+ * @param {string} what
+ * @param {T | Promise<T>} promise
+ * @returns {Promise<T>}
+ */
+function waitFor(what, promise) {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => reject(new Error(`gave up waiting for ${what}`)), LONGEST_WAIT_MS).unref();
+    Promise.resolve(promise)
+      .finally(() => clearTimeout(timer))
+      .then(resolve, reject);
+  });
+}
+
 /**
  * Returns the first result that is truthy, within a time that even a busy machine meets.
  * @template T
@@ -21,7 +40,7 @@ export const ROUTERS = ["london/r1", "london/r2", "london/r3"];
  */
 export async function eventually(probe) {
   for (const deadline = Date.now() + 60_000; Date.now() < deadline; await sleep(20)) {
-    const result = await probe();
+    const result = await waitFor(`an answer from ${probe}`, probe());
     if (result) return result;
   }
   assert.fail(`it never came true: ${probe}`);
@@ -108,7 +127,8 @@ export class Show {
     this.processes.delete(name);
     child.kill("SIGCONT");
     child.kill("SIGTERM");
-    if (child.exitCode === null && child.signalCode === null) await once(child, "exit");
+    if (child.exitCode === null && child.signalCode === null)
+      await waitFor(`${name} to stop`, once(child, "exit")).finally(() => child.kill("SIGKILL"));
     assert.equal(child.exitCode, 0, `${name}:\n${fs.readFileSync(path.join(this.folder, "log"))}`);
   }
 
@@ -122,7 +142,15 @@ export class Show {
   /** Runs `framelock` in the show's folder. @param {string[]} words */
   run(...words) {
     const env = { ...process.env, FRAMELOCK_TOKEN: this.token };
-    return spawnSync(PROGRAM, words, { cwd: this.folder, env, encoding: "utf8" });
+    const result = spawnSync(PROGRAM, words, {
+      cwd: this.folder,
+      env,
+      encoding: "utf8",
+      timeout: LONGEST_WAIT_MS,
+      killSignal: "SIGKILL",
+    });
+    assert.ok(!result.error, `framelock ${words.join(" ")}: ${result.error}`);
+    return result;
   }
 
   /** @param {string[]} words */
@@ -151,14 +179,15 @@ export class Show {
    * @returns {Promise<{status: number, type: string, body: any}>}
    */
   async call(target, body, token = this.token) {
-    const response = await fetch(this.url + target, {
+    const request = fetch(this.url + target, {
       method: body === undefined ? "GET" : "POST",
       headers: token ? { authorization: `Bearer ${token}` } : {},
       body: typeof body === "object" ? JSON.stringify(body) : body,
     });
+    const response = await waitFor(`the answer to ${target}`, request);
     const [type] = String(response.headers.get("content-type")).split(";");
-    const content = await (type === "application/json" ? response.json() : response.text());
-    return { status: response.status, type, body: content };
+    const content = type === "application/json" ? response.json() : response.text();
+    return { status: response.status, type, body: await waitFor(`the body of ${target}`, content) };
   }
 
   /** @param {string} output @param {string[]} cameras @param {object} more */
@@ -188,7 +217,7 @@ export class Show {
       if (isBinary) instants.push({ header, jpegs: data.subarray(end) });
       else events.push(header);
     });
-    await once(socket, "open");
+    await waitFor(`${target} to open`, once(socket, "open"));
     return {
       socket,
       events,
@@ -199,7 +228,7 @@ export class Show {
 
   /** @param {string} name @param {string} target */
   scrape(name, target = "/metrics") {
-    return fetch(`http://${this.#metricsAddress(name)}${target}`);
+    return waitFor(`${target} of ${name}`, fetch(`http://${this.#metricsAddress(name)}${target}`));
   }
 
   /** The value of one series, or 0. @param {string} name @param {string} series */

@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { once } from "node:events";
 import net from "node:net";
 
@@ -41,7 +42,11 @@ export class Panel {
   /** Waits for each of these, in any order, and forgets all that it has heard. @param {string[]} messages */
   async expect(...messages) {
     const signal = AbortSignal.timeout(60_000);
-    while (!messages.every((hex) => this.heard.includes(hex))) await once(this.socket, "data", { signal });
+    while (!messages.every((hex) => this.heard.includes(hex))) {
+      await once(this.socket, "data", { signal }).catch((error) =>
+        assert.fail(`a panel waited for ${messages.join(" and ")}, and heard "${this.heard}": ${error}`),
+      );
+    }
     this.heard = "";
   }
 }
