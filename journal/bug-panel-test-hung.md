@@ -9,7 +9,7 @@ The as-run log went further: its last cut was the first connect of "a protect ke
 
 1. It asserted `program` a few round trips after a connect was acknowledged. The answer comes about 30 ms before the frame airs, and the check usually came only 8 ms after it.
    In a loop, one of some 730 came 2 ms before. It failed, and left its protect on.
-2. The next test's `connect` was refused, and tried again without end. The loop hung in just that way.
+2. The next test's `connect` was refused, and tried again without end. The loop too got no further.
 
 The first run's own failure was never printed, so that it was this assertion is inferred from the as-run log.
 

@@ -135,4 +135,12 @@ Someone who wrote none of them found rows 2, 7, 9, 10, 12 to 15 and 17 as strict
 | 11 | Kills by the wall clock do not ensure the six mixes of old ledgers. The case of one own, one foreign and one empty disk is gone |
 | `Desk.Changes` | No test now expects `camera_removed` to be raised. The release had two |
 
-`fuzz.machine` required an answer to every command. The machine now passes over those that another version has judged, so it requires all answers or none, by the version. Nobody else has read that.
+`fuzz.machine` required an answer to every command. The machine now passes over those that another version has judged, so it requires all answers or none, by the version.
+
+A second reader found that rule right, but weaker than the promise. It counted the answers, and checked neither whose they were nor that a command which is passed over leaves no trace.
+Both are now checked, the second against the same slot without its commands. That alone caught nothing, since the fuzzer's raw bytes were seldom read as a command. So it now invents its batches, as other fuzzers do their messages.
+
+| mutant, in one run of 15 s | counting answers | both checks | and invented batches |
+| --- | --- | --- | --- |
+| carries out another version's commands, and answers none | missed | missed | caught in 12 s |
+| answers in the wrong order | missed | missed | caught in 2 s |
