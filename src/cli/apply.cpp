@@ -373,6 +373,7 @@ void add_apply(CLI::App& app) {
 void add_show(CLI::App& app) {
   auto* command = app.add_subcommand("show", "Print the show file that is in force");
   const auto desk = std::make_shared<DeskClient>(*command);
+  desk->allow_broken_file();  // `framelock show > show.toml` has emptied it.
   command->callback([desk] {
     const auto [version, is_confirmed] = fetch_and_confirm_version(*desk);
     fmt::print("{}", with_mark(version.file.text, version.show, version.number));

@@ -4,6 +4,7 @@
 
 #include "access/token_file.h"
 #include "desk/desk.h"
+#include "setup/home.h"
 #include "show/address_kind.h"
 #include "show/setting.h"
 #include "show/show_file.h"
@@ -83,6 +84,17 @@ void add_show_option(CLI::App& command, std::string& show_file) {
       ->capture_default_str();
 }
 
+ShowPtr show_in_use(const std::string& file) try { return load_show(file); } catch (const InputError& error) {
+  const std::optional<Version> last = newest_version_here(file);
+  if (std::error_code missing; !last && std::filesystem::file_size(file, missing) == 0) {
+    throw InputError(file +
+                     " is empty, perhaps by a `>`, so it names no desk. Give --desk URL and --token-file");
+  }
+  if (!last) throw;
+  fmt::print(stderr, "Going by version {} of the show, since {}\n", last->number, error.what());
+  return read_show(*last, {file});
+}
+
 DeskClient::DeskClient(CLI::App& command) {
   add_show_option(command, show_file_);
   command.add_option("--desk", desk_, "A desk's name in the show, or its URL")->envname("FRAMELOCK_DESK");
@@ -132,9 +144,10 @@ std::pair<http::Remote, std::string> DeskClient::access(const std::string& desk)
   if (!token_file_.empty()) token = read_token(token_file_);
 
   const bool is_url = wanted.find("://") != std::string::npos;
-  const ShowPtr show = is_url && !token.empty() ? nullptr : load_show(show_file_);
-  if (token.empty()) token = read_token(local_token_file(show->secrets));
-  http::Remote remote = is_url ? http::Remote::parse(wanted) : remote_of(choose_desk(*show, wanted).api);
+  if (!show_ && (!is_url || token.empty()))
+    show_ = may_be_broken_ ? show_in_use(show_file_) : load_show(show_file_);
+  if (token.empty()) token = read_token(local_token_file(show_->secrets));
+  http::Remote remote = is_url ? http::Remote::parse(wanted) : remote_of(choose_desk(*show_, wanted).api);
   if (!authority_.empty()) remote.authority = authority_;
   if (!remote.tls && !names_loopback(remote.host)) {
     throw InputError(fmt::format("{}: a token leaves this machine only over https", wanted));

@@ -5,9 +5,13 @@
 #include <span>
 
 #include "io/http_client.h"
+#include "show/show.h"
 #include "wire/bytes.h"
 
 namespace framelock {
+
+/// The show in that file or, if it cannot be read, the newest version that a node started on it has saved.
+ShowPtr show_in_use(const std::string& file);
 
 /// How a command finds a desk and its user's token: from its flags, the environment, or the show file.
 class DeskClient {
@@ -27,7 +31,12 @@ class DeskClient {
 
   /// Where that desk is, by its name in the show or its URL, and the token for it. `--desk` comes first.
   std::pair<http::Remote, std::string> access(const std::string& desk = "") const;
-  void use_show_file(std::string file) { show_file_ = std::move(file); }
+  void use_show_file(std::string file) {
+    show_file_ = std::move(file);
+    show_ = nullptr;
+  }
+  /// Goes by `show_in_use`.
+  void allow_broken_file() { may_be_broken_ = true; }
   const std::string& show_file() const { return show_file_; }
 
  private:
@@ -35,6 +44,8 @@ class DeskClient {
                       const http::FollowUp& follow_up = {}, Duration further_patience = {}) const;
 
   std::string show_file_;
+  bool may_be_broken_ = false;
+  mutable ShowPtr show_;  ///< Once it has been needed.
   std::string desk_;
   std::string token_file_;
   std::string authority_;

@@ -1,6 +1,7 @@
 #include "cli/reload.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include "cli/commands.h"
 #include "io/descriptor.h"
@@ -22,6 +23,9 @@ void reload(pid_t node) {
   sigemptyset(&signals);
   sigaddset(&signals, kAnswerSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // A node may answer root only if root's process has the node's user as its saved one.
+  if (struct stat process{}; stat(fmt::format("/proc/{}", node).c_str(), &process) == 0)
+    checked(setresuid(getuid(), geteuid(), process.st_uid), fmt::format("cannot signal process {}", node));
   checked(sigqueue(node, SIGHUP, {}), fmt::format("cannot signal process {}", node));
   siginfo_t answer{};
   if (sigtimedwait(&signals, &answer, &kPatience) < 0)

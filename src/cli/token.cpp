@@ -19,16 +19,6 @@ struct TokenOptions {
   std::optional<double> days;
 };
 
-/// A slip in the file must not keep a token alive at the nodes that run on without it.
-ShowPtr show_in_use(const TokenOptions& options) try {
-  return load_show(options.show_file);
-} catch (const InputError& error) {
-  const std::optional<Version> last = newest_version_here(options.show_file);
-  if (!last) throw;
-  fmt::print(stderr, "Going by version {} of the show, since {}\n", last->number, error.what());
-  return read_show(*last, {options.show_file});
-}
-
 void add(const TokenOptions& options) {
   const ShowPtr show = load_show(options.show_file);
   // This machine's copy of the file may be stale.
@@ -50,9 +40,10 @@ void add(const TokenOptions& options) {
   fmt::print(stderr, "It is shown only once. A desk or router on this machine passes it on to every desk.\n");
 }
 
+/// A slip in the file must not keep a token alive at the nodes that run on without it.
 void withdraw(const TokenOptions& options) {
   constexpr Duration kBetweenLooks = 50ms;
-  const ShowPtr show = show_in_use(options);
+  const ShowPtr show = show_in_use(options.show_file);
   const std::set<std::string> hashes = withdraw_token(*show, options.grant.name);
   for (Duration left = 3s; left > 0s; left -= kBetweenLooks) {
     if (is_withdrawn_everywhere(*show, hashes))
@@ -72,7 +63,7 @@ void withdraw(const TokenOptions& options) {
 
 void list(const TokenOptions& options) {
   std::multimap<std::string, Grant> by_name;
-  for (const auto& [hash, grant] : read_tokens(*show_in_use(options)).in_force())
+  for (const auto& [hash, grant] : read_tokens(*show_in_use(options.show_file)).in_force())
     by_name.emplace(grant.name, grant);
   for (const auto& [name, grant] : by_name) {
     std::vector<std::string> rights;

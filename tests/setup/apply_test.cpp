@@ -1,4 +1,7 @@
 // A show on several machines, each of which is a folder here, as the manual has an engineer run it.
+#include <sys/stat.h>
+#include <sys/wait.h>
+
 #include <csignal>
 #include <nlohmann/json.hpp>
 
@@ -160,6 +163,40 @@ TEST_F(LiveApply, AnEditOfAnEarlierVersionUndoesNoLaterOneUnlessItIsToldTo) {
   EXPECT_EQ(apply(more_outputs, {"--edited-from", "2"}).status, 0);
   EXPECT_EQ(apply(more_cameras, {"--edited-from", "2"}).status, 1);
   EXPECT_THAT(apply(more_cameras, {"--force"}).output, AllOf(HasSubstr("outputs = 3"), HasSubstr("Applied")));
+}
+
+TEST_F(LiveApply, PrintsTheFileInForceThoughTheShellHasEmptiedItsOwn) {
+  const std::string beside_a_node = folder_of("h/desk") / "show.toml";
+  fs::resize_file(beside_a_node, 0);
+  EXPECT_THAT(
+      succeed({"show", "-s", beside_a_node, "--token-file", scratch / "engineer/secrets/engineer.token"}),
+      HasSubstr(first));
+  fs::resize_file(file, 0);
+  EXPECT_THAT(run_framelock({"show", "-s", file}).output, HasSubstr("--desk URL"));
+}
+
+TEST(LiveReload, HearsTheAnswerOfANodeThatRunsAsAnotherUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "it needs root";
+  sigset_t hangup;
+  sigset_t before;
+  sigemptyset(&hangup);
+  sigaddset(&hangup, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &hangup, &before);
+  const pid_t node = fork();
+  if (siginfo_t request{}; node == 0) {
+    constexpr uid_t kNobody = 65534;
+    constexpr timespec kPatience{.tv_sec = 60};
+    _exit(setuid(kNobody) != 0 || sigtimedwait(&hangup, &request, &kPatience) < 0 ||
+                  sigqueue(request.si_pid, SIGURG, {.sival_int = 1}) != 0
+              ? 1
+              : 0);
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  struct stat process {};
+  ASSERT_TRUE(eventually(
+      [&] { return stat(fmt::format("/proc/{}", node).c_str(), &process) == 0 && process.st_uid != 0; }));
+  EXPECT_THAT(run_framelock({"reload", std::to_string(node)}).output, HasSubstr("is refused"));
+  waitpid(node, nullptr, 0);
 }
 
 TEST_F(LiveApply, TakesEditAfterEditOfOneFile) {
