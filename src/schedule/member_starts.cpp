@@ -139,8 +139,11 @@ bool Member::must_leave(MonoTime now) {
       std::ranges::any_of(callers_.current(), runs_a_later_one))
     return true;
 
+  // Ticks that only a silent peer has committed must be decided again, so they need voters.
   FrameNumber uncommitted = ledger_.next;
-  for (const int peer : peers_of(self_)) uncommitted = std::max(uncommitted, peers_[peer].next);
+  for (const int peer : peers_of(self_)) {
+    if (is_heard(peer, now)) uncommitted = std::max(uncommitted, peers_[peer].next);
+  }
   int voters = first_ <= uncommitted ? 1 : 0;
   std::vector<const Standing*> present;
   for (const int peer : peers_of(self_)) {

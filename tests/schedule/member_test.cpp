@@ -267,6 +267,32 @@ TEST_F(MemberTest, KnownBugTwoDisksRolledBackWithinAGenerationLoseATake) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_safe), "is_safe");
 }
 
+TEST_F(MemberTest, AllStartAgainIfAStayerLeavesWithTicksThatTheNewcomerCannotVoteOn) {
+  restart(2);
+  run(200ms);
+  ASSERT_TRUE(logic(2).joined());
+  const FrameNumber first = logic(2).state().seats[2].first;
+  // The others hear how far member 1 has come, but not how the last tick was decided.
+  while (logic(1).ledger().next < first) {
+    cluster.pass(2ms);
+    for (const int member : {2, 1, 0}) {
+      for (const Packet& packet : cluster.poll(*process(member))) {
+        if (logic(1).ledger().next < first) cluster.deliver(packet, *process(packet.to));
+      }
+    }
+  }
+  ASSERT_LT(logic(0).ledger().next, first);
+  cluster.pass(30ms);
+  for (const Packet& packet : cluster.poll(*process(1))) {
+    Report report = decode<Report>(packet.bytes).value();
+    report.logs = {};
+    logic(packet.to).receive(cluster.now(), node_of(1), report);
+  }
+  restart(1);
+  run(3s);
+  for (const int member : {0, 1, 2}) EXPECT_TRUE(logic(member).votes()) << cluster.describe();
+}
+
 TEST_F(MemberTest, ReportsThatMakeNoSenseAreCounted) {
   const auto rejected = [&](auto&& spoil) {
     Report report = report_from(1);
