@@ -7,12 +7,40 @@ import { eventually, PROGRAM, ROUTERS, Show } from "./show.js";
 const SAO_PAULO = `[[production]]\nname = "São Paulo"\noutputs = 1`;
 const WORLD = `[[production]]\nname = "world"\noutputs = 2\n`;
 
+/** It has 16 digits, as the numbers that a desk gives do. */
+let sequence = Date.now() * 1000;
+
+/**
+ * Gives the frame of a take. `unknown` says nothing of whether it aired, so it is sent again, as the manual tells.
+ * @param {Show} show @param {string} output @param {string} camera @param {object} more
+ * @returns {Promise<number>}
+ */
+async function cut(show, output, camera, more = {}, token = show.token) {
+  const named = { sender: "panel", sequence: ++sequence, ...more };
+  const answer = await eventually(async () => {
+    const given = await show.take(output, [camera], named, token);
+    return given.result !== "unknown" && given;
+  });
+  assert.equal(answer.result, "ack", JSON.stringify(answer));
+  return answer.frame;
+}
+
+/**
+ * Searches until the log is not in doubt, as it is while routers stand still.
+ * @param {Show} show @param {string} query
+ */
+const search = (show, query, token = show.token) =>
+  eventually(async () => {
+    const answer = await show.call(`/v1/as-run?${query}`, undefined, token);
+    return answer.status === 503 ? null : answer;
+  });
+
 describe("the as-run log", () => {
   const show = new Show();
   /** @type {number[]} */
   const frames = [];
   /** @param {string} query @returns {Promise<any[]>} */
-  const cuts = async (query) => (await show.call(`/v1/as-run?${query}`)).body.cuts;
+  const cuts = async (query) => (await search(show, query)).body.cuts;
   /** @param {string} query */
   const found = async (query) => (await cuts(query)).map(({ frame }) => frames.indexOf(frame));
 
@@ -26,7 +54,7 @@ describe("the as-run log", () => {
       ["world/out1", "v1/cam3", show.token],
     ]) {
       const later = frames.length ? { not_before: frames[frames.length - 1] + 1 } : {};
-      frames.push((await show.take(output, [camera], later, token)).frame);
+      frames.push(await cut(show, output, camera, later, token));
     }
     await eventually(async () => (await cuts("")).length === 4);
   });
@@ -42,14 +70,14 @@ describe("the as-run log", () => {
     const inParis = new Date(Date.parse(times[3]) + 7_200_000).toISOString().replace("Z", "%2B02:00");
     assert.deepEqual(await found(`since=${times[1]}&until=${inParis}`), [1, 2]);
     for (const bad of ["since=today", "until=2030-06-13T19:00:00", "before=7", "production=wordl"]) {
-      assert.equal((await show.call(`/v1/as-run?${bad}`)).status, 400, bad);
+      assert.equal((await search(show, bad)).status, 400, bad);
     }
   });
 
   test("names what was mistyped in a search, and does not take a name with no cuts for that", async () => {
     for (const query of ["output=world/out9", "camera=v1/cam2&camera=v1/cma4", "operator=008"]) {
       const [key, name] = query.split(/[&=]/).slice(-2);
-      const { status, body } = await show.call(`/v1/as-run?${query}`);
+      const { status, body } = await search(show, query);
       assert.deepEqual(
         [status, body.error],
         [400, `${key}: the show has no ${key} "${name}", and nor has the log`],
@@ -58,13 +86,13 @@ describe("the as-run log", () => {
     const token = await show.admit("idle", "--production", "São Paulo");
     for (const query of ["operator=idle", "operator=fallback"]) assert.deepEqual(await cuts(query), []);
     assert.deepEqual(await cuts("camera=v1/cam1&operator=007"), []);
-    assert.equal((await show.call("/v1/as-run?output=world/out1", undefined, token)).status, 400);
+    assert.equal((await search(show, "output=world/out1", token)).status, 400);
   });
 
   test("has pages that say whether there is more", async () => {
-    const first = (await show.call("/v1/as-run?limit=3")).body;
+    const first = (await search(show, "limit=3")).body;
     assert.equal(first.more, true);
-    const second = (await show.call(`/v1/as-run?limit=3&before=${first.next}`)).body;
+    const second = (await search(show, `limit=3&before=${first.next}`)).body;
     assert.deepEqual([second.more, second.next], [false, null]);
     assert.deepEqual([...second.cuts, ...first.cuts], await cuts(""));
   });
@@ -72,10 +100,7 @@ describe("the as-run log", () => {
   test("is exported as UTF-8 that a spreadsheet leaves as text", () => {
     const csv = show.run("as-run", "--operator", "007").stdout;
     assert.ok(csv.startsWith("\ufeffframe,date,"), csv);
-    assert.match(
-      csv,
-      /,"São Paulo\/out1","v1\/cam4","'007","007\/api@london\/desk","'\d{16}",0,"São Paulo",""\r\n$/,
-    );
+    assert.match(csv, /,"São Paulo\/out1","v1\/cam4","'007","007\/panel","'\d{16}",0,"São Paulo",""\r\n$/);
   });
 
   test("is not exported to a full disk in silence", () => {
@@ -125,8 +150,7 @@ describe("the as-run log, after a rename", () => {
     };
     const count = async () => (await show.call("/v1/as-run?camera=v1/goal")).body.cuts?.length;
     await show.write({ productions: WORLD }).up();
-    const first = await show.take("world/out1", ["v1/cam4"]);
-    assert.equal(first.result, "ack", first.reason);
+    await cut(show, "world/out1", "v1/cam4");
     await eventually(async () => (await show.call("/v1/as-run")).body.cuts?.length === 1);
     await reload(`cameras = 3\ncamera = [{ name = "goal", id = "cam4" }]`, "v1/goal");
     await eventually(
@@ -150,8 +174,8 @@ describe("the as-run log, with one production's routers down", () => {
   test("gives the rest to whoever asks for that, and says what is missing", async () => {
     const productions = `${WORLD}routers = ${JSON.stringify(ROUTERS)}\n${SAO_PAULO}\nrouters = ${JSON.stringify(others)}`;
     await show.write({ routers: [...ROUTERS, ...others], productions }).up();
-    const { frame } = await show.take("world/out1", ["v1/cam2"]);
-    await eventually(async () => (await show.call("/v1/as-run")).body.cuts.length > 0);
+    const frame = await cut(show, "world/out1", "v1/cam2");
+    await eventually(async () => (await search(show, "")).body.cuts.length > 0);
     await Promise.all(others.map((name) => show.stop(name)));
 
     assert.equal((await show.call("/v1/as-run")).status, 503);
