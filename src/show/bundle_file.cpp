@@ -66,6 +66,8 @@ BundleFile read_bundle(const std::filesystem::path& file) {
     read.show = {read_show_id(text["show"]), read_secret(text["show_key"])};
     read.node = static_cast<Id>(text["node"].integer(0, UINT32_MAX));
   }
+  const Setting upgraded_from = text["upgraded_from"];
+  read.is_from_first_release = (upgraded_from ? upgraded_from.count(1, version) : version) == 1;
   text.reject_unknown_keys();
   return read;
 }
@@ -81,10 +83,11 @@ void write_bundle(const std::filesystem::path& file, std::string_view node, cons
   write_secret_file(file,
                     fmt::format("# The secret of {}. Copy it to that node's machine, and to no other.\n"
                                 "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}lineage = [{}]\n"
-                                "show = \"{}\"\nshow_key = \"{:02x}\"\nnode = {}\n",
+                                "show = \"{}\"\nshow_key = \"{:02x}\"\nnode = {}\n{}",
                                 node, kBundleVersion, static_cast<std::uint32_t>(bundle.key),
                                 fmt::join(bundle.secret, ""), spare, lineage, to_string(contents.show.id),
-                                fmt::join(contents.show.key, ""), static_cast<std::uint32_t>(contents.node)));
+                                fmt::join(contents.show.key, ""), static_cast<std::uint32_t>(contents.node),
+                                contents.is_from_first_release ? "upgraded_from = 1\n" : ""));
 }
 
 }  // namespace framelock

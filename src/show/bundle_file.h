@@ -19,6 +19,8 @@ struct BundleFile {
   /// These two are zero in a file from before version 4.
   ShowIdentity show;
   Id node{};
+  /// Release 1.0.0 wrote it, or the one from which it was upgraded.
+  bool is_from_first_release = false;
 };
 
 Secret draw_secret();

@@ -301,7 +301,9 @@ std::vector<fs::path> write_missing_bundles(const Show& show) {
   std::vector<fs::path> written = write_bundles(show, missing, root);
   for (const auto& [node, own] : of_no_show_or_another) {
     written.push_back(bundle_file(show, *node));
-    write_bundle(written.back(), node->name, {own.bundle, own.lineage, root.show, node->id});
+    const bool is_upgrade = own.show.id == ShowId{};
+    write_bundle(written.back(), node->name,
+                 {own.bundle, own.lineage, root.show, node->id, is_upgrade && own.is_from_first_release});
   }
   return written;
 }
