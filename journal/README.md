@@ -360,6 +360,8 @@ The last column names what a later entry has replaced.
 | [second-leg-alone-is-deaf](bug-second-leg-alone-is-deaf.md) | Switching off a first leg by NMOS took a camera off air. |
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
 | [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
+| [lost-disks-end-a-doubt](bug-lost-disks-end-a-doubt.md) | After an order, the log passed for whole once the old routers were empty, restored or removed. |
+| [a-silent-peers-ticks-stall-a-start](bug-a-silent-peers-ticks-stall-a-start.md) | Three routers waited for ever for ticks that only a past life had committed. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
 | [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stay dark while a production is down. |

@@ -119,6 +119,6 @@ The check has not been made again on these mends.
 | --- | --- | --- |
 | 1 | Mended. Only the catalogue says that a file is in force | Its script, and a `LiveApply` test |
 | 2, 3, 7 | Open, and in the README | Tests that are expected to fail, but none for 7 |
-| 4 | Mended while the old routers stay in the show with their disks. If they return empty or are removed, the doubt ends, and their cuts are missed unseen | Its script, and `MovesOffAir.ByAnOrderFromARouterThatLagged*` |
+| 4 | Mended, [also if the old routers return empty or are removed](bug-lost-disks-end-a-doubt.md) | Its script, and `MovesOffAir.ByAnOrderFromARouterThatLagged*` |
 | 5 | Mended. An era inherits the most advanced ledger of any router that is heard starting, seated or not, and waits until it has that ledger | `MovesOffAir.ByAnOrderKeepWhatOnlyTheLeaverHasSaved`, which fails without it. The script lost nothing in four runs, of which three needed the order |
 | 6 | `apply` and the manual now say that a machine may keep its own settings | A `LiveApply` test |

@@ -12,4 +12,4 @@
 
 **Cost.** A router's first start on a store reads the machine's last good files.
 
-**Left.** `2acd2c6` kept no such file, and wrote nothing outside its stores. That machine is the same as a new one. `UpgradeWithOtherStores.KnownBug*` is expected to fail.
+**Left.** `2acd2c6` kept no such file, and wrote nothing outside its stores. That machine was thought to be the same as a new one, but [its bundle tells](wrong-answers.md#stores-at-the-upgrade).

@@ -19,6 +19,6 @@ rehearsal of the upgrade on a copy of the stores would not.
 
 No rule can tell that rehearsal's disk. Let the show itself be restarted, and two of its disks then be put back to copies from before. The third has the bytes of the rehearsal's,
 and alone holds the acknowledged takes. So a cold start waits for an order in both cases, and the order starts from the later disk. On air it is the same: that disk says just what it would if both
-other routers had been replaced while they were paused, and they must then exit. `KnownBug.ARehearsalThatBeganOnACopy*` is expected to fail.
+other routers had been replaced while they were paused, and they must then exit.
 
-Show ids have since [replaced origins](seats.md#what-was-deleted), so this is left only at the upgrade.
+Show ids have since [replaced origins](seats.md#what-was-deleted), so this is left only at the upgrade, where it [waits for an order](wrong-answers.md#stores-at-the-upgrade).

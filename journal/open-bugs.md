@@ -9,11 +9,9 @@ A name in lower case is a case on real processes, in `tests/known_bugs/cases`. T
 | A power cut and a lost disk as a seat changes hands | `MovesOffAir.KnownBug*`. The mend is for the newcomer to save a ticket before the claim |
 | Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
 | Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
-| A rehearsal's store at the upgrade | `KnownBug.ARehearsalThatBegan*`. `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost |
 | An earlier file wakes its own schedule, or begins afresh | None |
 | A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
 | Last words wait for a hung log | `last_words_wait_for_the_log` |
-| An edit with the upgrade from 1.0.0 | None. A router has no file to compare it with |
 | Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
 
 | commands and reloads | test |
@@ -75,8 +73,6 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 
 | what was seen | tried since, in the simulator unless it says otherwise |
 | --- | --- |
-| `Desk.AsRun`, under ASan on a very busy machine: the log of a new show never had exactly its first cut. The answer to that take was not kept | 80 such starts on real processes were right, 40 of them under ASan |
-| `Desk.AsRun`, under TSan beside a build: a new show took 5 s longer than usual, and its first search of the log was an error | 67 such starts under TSan were right. With routers stopped for 4 s at random, 3 of 54 gave a 503 that passed |
 | [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
@@ -89,7 +85,6 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [passed](failing-seeds.md#sweeps-for-300), with no mend. At `5adae3b4` seed 26 fails: one of the eight pictures that try the standby never came |
 | Cold cuts of 227 and 238 ms, in `cold-cuts` 37 at 20 Mbit/s | Not tried. One of 464 ms was [traced to a burst](failing-seeds.md#sweeps-for-300) |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
-| Three routers never resume once all faults have stopped: two stay joined and do not vote, and the third has left | `schedule_sim storm 1 12686`, the first failure of 12,687 seeds. Not traced |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
 
 ## What the tests cannot see

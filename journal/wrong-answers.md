@@ -47,6 +47,33 @@ A running gateway bars other machines for good, but its restart opened the input
 and aired in another would begin with every camera dark. The two differ in how long the gateway was off. It now saves its holders each minute, and keeps the bar if that file is under an hour old.
 The hour is a guess at the least time in which a gateway changes venue. The cost is that a restart no longer swaps an encoder.
 
+## Stores at the upgrade
+
+Two issues lost data at the first start on an earlier release's stores. Both had been put down to a lack of evidence, and the disks had some for most of each.
+
+| case | evidence | now | test |
+| --- | --- | --- | --- |
+| A rehearsal that began on a copy outranks two sound stores | A generation that acknowledged anything is on two disks, and this is on one | The start waits for an order | `RehearsalAtTheUpgrade.*` |
+| A rehearsal's cuts join the log | The same, or another origin | The same. No router tells another of older rows until its productions have started, so emptying the store is the whole cure | Those, and `MigratedLedgers.WaitFor*` |
+| From 1.0.0, the file drops what is locked or booked | The stored schedule, which can be replayed with no write | The router refuses to start | `OldFolder.StartsNoRouterOnAFileThatLacks*` |
+| From 1.0.0, another `stores` | Nothing names the old place, but the bundle is of version 1, and its successor now says so | The router refuses the founding | `OldFolder.IsNotFoundedBy*` |
+
+To wait for an order was the other choice for the last. By then the show is founded on the empty stores, and going back takes two more orders. A refusal touches nothing. Its cost is a new bundle for a router whose disk is new.
+
+What cannot be helped is in the upgrade steps:
+
+- **A copy that rehearsed before the show's own last start** has an earlier generation, and rows that the other two lack. So does the show's own router if it missed that start and the other two have since lost those rows. Stores of
+  earlier releases list no ancestors and number no rows. To drop the rows loses true cuts in the second case, and to wait stops every upgrade at which one router lags.
+- **A store with only other productions, or on a router that holds none,** is byte for byte that of a router whose productions have left the show or moved, and whose log must be kept.
+- **Pages** carry no origin. To hold them back with the rows would refuse every page while a start waits, and was not built. None is lost, since pages of one name [stand side by side](pages-keep-both.md).
+
+## Two failures of the log's test
+
+`Desk.AsRun` failed twice under sanitizers: a first cut never came, and a first search was an error. In 120 starts on real processes, with nodes stopped at random for up to 4 s, both came again.
+All 118 takes that were acknowledged were logged once, with no other row. Two were answered `unknown`, and one of those was logged. One first search was a 503 that passed. No search was wrongly called whole at the end.
+
+Both are what the manual promises while routers stand still, so the test was wrong. It now sends a take again until it has an answer, which must be `ack`, and searches again after a 503. The first failure's answer was not kept, so that it was `unknown` is an inference.
+
 ## Two leads from the long burst
 
 **A desk said `live` for 1.4 s after it was cut off,** where the manual says a second. A router that had lost its peers went on answering until its last tick was 200 ms behind the air.

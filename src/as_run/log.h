@@ -59,6 +59,7 @@ class AsRunLog {
 
   // log_answers.cpp
   void answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQuestion& question);
+  bool awaits_upgrade() const;
   LogIndex index_for(Id asker, const AsRunSearch& search) const;
 
   Node& node_;

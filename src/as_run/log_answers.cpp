@@ -42,6 +42,15 @@ void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQ
   });
 }
 
+/// Whether one of its productions has only an earlier release's rows. Until that has started, this store may
+/// prove to be a rehearsal's, so no router is told of such rows.
+bool AsRunLog::awaits_upgrade() const {
+  std::map<std::string, bool> has_started;
+  for (const auto& [id, volume] : volumes_.all()) has_started[volume.production] |= !volume.is_only_found();
+  return std::ranges::any_of(
+      has_started, [&](const auto& each) { return !each.second && followed(each.first) != nullptr; });
+}
+
 /// A router is told all about the logs that it keeps, and a desk about those that it searches.
 LogIndex AsRunLog::index_for(Id asker, const AsRunSearch& search) const {
   LogIndex index{.holdings = holdings(), .left = left_volumes(), .unstarted = unstarted_};
@@ -56,6 +65,14 @@ LogIndex AsRunLog::index_for(Id asker, const AsRunSearch& search) const {
       volumes_.select([&](const std::string& production) { return in_full.contains(production); });
   std::erase_if(index.holdings.volumes,
                 [&](const auto& held) { return !in_full.contains(held.second.production.name); });
+  if (!is_search && awaits_upgrade()) {
+    const auto is_old = [&](const auto& each) {
+      const Volume* volume = lookup(volumes_.all(), each.first);
+      return volume == nullptr || volume->is_only_found();
+    };
+    std::erase_if(index.volumes, is_old);
+    std::erase_if(index.holdings.volumes, is_old);
+  }
   return index;
 }
 

@@ -63,7 +63,8 @@ std::map<VolumeId, bool> AsRunLog::left_volumes() const {
 }
 
 /// A generation cannot go on once two routers are out of it at the same time. Each of its ticks was seen by
-/// one of any two, unless that one has lost its disk.
+/// one of any two, unless that one has lost its disk. A router that is empty, restored or removed says
+/// nothing of the last row.
 void AsRunLog::end_left_volumes() {
   for (const auto& [id, took_part] : left_volumes()) {
     Volume volume = volumes_.all().at(id);
@@ -75,7 +76,8 @@ void AsRunLog::end_left_volumes() {
       out += theirs != nullptr || !show_->nodes.contains(router) ? 1 : 0;
       with_their_disks += theirs != nullptr && *theirs ? 1 : 0;
     }
-    volume.has_ended = with_their_disks >= 2 || out == 3;
+    volume.has_ended = with_their_disks >= 2;
+    if (out == 3) volume.over_by = time_;
     volumes_.learn(volume);
   }
 }

@@ -48,7 +48,8 @@ bool is_well_formed(const AsRun& row) {
 bool is_well_formed(const Volumes& volumes) {
   return std::ranges::all_of(volumes, [](const auto& each) {
     const auto& [id, volume] = each;
-    return id == volume.head.id && is_well_formed(volume.head) && volume.expired <= kForever;
+    return id == volume.head.id && is_well_formed(volume.head) && volume.expired <= kForever &&
+           is_in_log(volume.over_by.value_or(ShowTime()));
   });
 }
 

@@ -23,8 +23,10 @@ void Volume::merge(const Volume& other) {
           .rows = std::max(head.rows, theirs.rows),
           .until = std::max(head.until, theirs.until),
           .last_row = std::max(head.last_row, theirs.last_row),
-          .wind_back = was_wound_further ? theirs.wind_back : head.wind_back};
+          .wind_back = was_wound_further ? theirs.wind_back : head.wind_back,
+          .era = fixed.era};
   has_ended |= other.has_ended;
+  if (other.over_by) over_by = std::min(over_by.value_or(kEndOfTime), *other.over_by);
   is_past_known |= other.is_past_known;
   // The day of an upgrade has new volumes too.
   is_inherited = (is_inherited || other.is_inherited) && is_only_found();

@@ -11,13 +11,16 @@ struct Volume {
   VolumeHead head;
   std::string production;
   std::array<Id, 3> routers{};  ///< As of `head.until`.
-  /// It gets no further row, since its generation has been followed by another, or two routers have left it.
+  /// Its last row is known, since another generation has followed it with no order, or two routers have left
+  /// it with their own disks.
   bool has_ended = false;
   /// Of a root. Too few routers have yet to be asked for the production to have an earlier log on those
   /// alone.
   bool is_past_known = false;
   bool is_inherited = false;  ///< As in HeldRows.
   RowNumber expired = 0;      ///< Rows up to this one have been deleted for their age.
+  /// All its routers were out of it by then, though they may not know how far it had come.
+  std::optional<ShowTime> over_by;
 
   /// No schedule has told of it, and only its rows have been seen. Those of older releases are all like that.
   bool is_only_found() const { return head.root == VolumeId{}; }

@@ -14,8 +14,18 @@ constexpr std::string_view kPrefix = "as-run/volumes/";
 
 struct Record {
   Volumes volumes;
-  std::set<VolumeId> taken_part;
 };
+
+struct TakenPart {
+  std::set<VolumeId> volumes;
+};
+
+/// A copy of the store would not know how far those volumes went on.
+std::string taken_part_prefix() { return std::string(kOriginalsRecords) + "as-run/taken-part/"; }
+
+void put(Records& records, std::string name, const auto& record) {
+  records.put(std::move(name), record.volumes.empty() ? std::nullopt : std::optional(encode(record)), {});
+}
 
 Volume volume_of(VolumeId id, const HeldRows& held) {
   return {.head = {.id = id, .rows = held.rows.back().last, .last_row = held.rows.back().last_time},
@@ -31,8 +41,9 @@ VolumeList::VolumeList(Records& records) : records_(records) {
     Record record = decode<Record>(*records_.get(name)).value_or(Record());
     if (!is_well_formed(record.volumes)) continue;
     volumes_.merge(record.volumes);
-    taken_part_.merge(record.taken_part);
   }
+  for (const std::string& name : records_.names(taken_part_prefix()))
+    taken_part_.merge(decode<TakenPart>(*records_.get(name)).value_or(TakenPart()).volumes);
 }
 
 void VolumeList::learn(const Volume& volume) {
@@ -115,13 +126,14 @@ void VolumeList::poll(MonoTime now) {
 void VolumeList::save() {
   for (const std::string& production : std::exchange(unsaved_, {})) {
     Record record;
+    TakenPart taken;
     for (const auto& [id, volume] : volumes_) {
       if (volume.production != production) continue;
       record.volumes[id] = volume;
-      if (took_part(id)) record.taken_part.insert(id);
+      if (took_part(id)) taken.volumes.insert(id);
     }
-    records_.put(std::string(kPrefix) + production,
-                 record.volumes.empty() ? std::nullopt : std::optional(encode(record)), {});
+    put(records_, std::string(kPrefix) + production, record);
+    put(records_, taken_part_prefix() + production, taken);
   }
   patience_ = Duration::max();
 }

@@ -9,7 +9,7 @@ constexpr Duration kUpToDateWithin = 2s;
 
 /// When a volume that has not been seen to end must have ended.
 ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
-  ShowTime end = kEndOfTime;
+  ShowTime end = volume.over_by.value_or(kEndOfTime);
   const VolumeHead* next_of_its_root = nullptr;
   for (const auto& [id, later] : volumes) {
     if (later.production != volume.production || later.head.started <= volume.head.started ||
@@ -24,10 +24,12 @@ ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
   return next_of_its_root != nullptr && next_of_its_root->previous != kUnknownVolume ? ShowTime() : end;
 }
 
+/// An order does not know the last volume, but its number tells the era that had it.
 bool has_previous(const Volumes& volumes, const Volume& volume) {
   if (volume.head.previous != kUnknownVolume) return volumes.contains(volume.head.previous);
   return std::ranges::any_of(volumes, [&](const auto& other) {
-    return other.second.production == volume.production && other.second.head.started < volume.head.started;
+    return other.second.production == volume.production &&
+           is_just_before(other.second.head.era, volume.head.era);
   });
 }
 
@@ -79,11 +81,8 @@ class Testimony {
                                 [&](const TimeSpan& span) { return meets(volume, span); });
   }
 
-  /// Two of its routers that answer, and have not heard of it, have lost their stores.
   bool have_missed(const Volume& seen) const {
-    const auto answers = [&](Id router) { return answers_.contains(router); };
-    return !volumes_.contains(seen.head.id) && std::ranges::count_if(seen.routers, answers) < 2 &&
-           meets(seen, {{}, latest_end(volumes_, seen)});
+    return !volumes_.contains(seen.head.id) && meets(seen, {{}, latest_end(volumes_, seen)});
   }
 
   /// A production that leaves the show together with its routers takes its log with it.
@@ -102,7 +101,8 @@ class Testimony {
 
   bool meets(const Volume& volume, const TimeSpan& span) const {
     const ShowTime kept = kept_from(show_, volume, asked_);
-    return volume.last_heard_of() >= kept &&
+    // A doubt that has no end expires with the last that is known of the volume.
+    return (span.until != kEndOfTime || volume.last_heard_of() >= kept) &&
            span.meets({std::max(searched_.from, kept), aired_until(volume.production)});
   }
 

@@ -59,6 +59,7 @@ void SqliteStore::look_for_marker() {
   if (!marker || has_marker(path_.parent_path(), *marker)) return;
   spdlog::warn("{} is a copy of a store, or has been restored from one", path_.parent_path().string());
   for (auto& [production, stored] : contents_) stored.is_copy = true;
+  for (const std::string& name : records_.names(kOriginalsRecords)) SqliteStore::put(name, std::nullopt, {});
   rewrite_ = true;
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "io/as_run_folder.h"
+#include "schedule/ledger.h"
 #include "schedule/store.h"
 #include "show/show.h"
 
@@ -32,6 +33,8 @@ class StoreFile {
   RecordTable read_named();
   /// Those of its schedules, if it has yet to be migrated (io/store_keys.h).
   std::set<Id> old_keys();
+  /// The schedule that each of the show's productions ran last, if release 1.0.0 wrote the file.
+  std::map<Id, schedule::Ledger> first_releases_ledgers(const Show& show);
 
   /// Saves between these two reach the disk together, or not at all. An older file must be migrated first.
   void begin();

@@ -209,6 +209,20 @@ void adopt(Conversions& converted, Id id, const std::string& name, Rate rate) {
 
 }  // namespace
 
+std::map<Id, schedule::Ledger> StoreFile::first_releases_ledgers(const Show& show) {
+  if (version_ != 1) return {};
+  const OldRecords old = read_old(version_, read_records());
+  Conversions converted;
+  for (const auto& [key, production] : recognise_store_keys(show, old_keys()))
+    converted[key] = convert(old.at(key), format1::convert(old.at(key), production.rate));
+  std::map<Id, schedule::Ledger> ledgers;
+  for (const auto& [id, production] : show.productions) {
+    adopt(converted, id, production.name, show.rate);
+    if (const auto& ledger = converted[id].ledger) ledgers[id] = *ledger;
+  }
+  return ledgers;
+}
+
 /// The log is copied first, which may be done twice without harm. Then one transaction changes the format. So
 /// a power cut leaves a whole store of one format or the other.
 void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {

@@ -12,6 +12,9 @@
 
 namespace framelock {
 
+/// Such a record is true only of the store that saved it. A copy may be of any age, so it drops them.
+inline constexpr std::string_view kOriginalsRecords = "original/";
+
 /// Names are "part/key", such as "show/version". Any thread may call it.
 class Records {
  public:

@@ -20,7 +20,8 @@ schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
           .rate = rate,
           .random = [&host = node.host()] { return host.random(); },
           .batch_for = std::move(batch_for),
-          .choose_migrated = migration::choose_ledger};
+          .choose_migrated = migration::choose_ledger,
+          .may_be_mixed = migration::may_be_mixed};
 }
 
 schedule::Stored load_schedule(schedule::Store& store, const Production& production) {

@@ -72,13 +72,17 @@ std::uint64_t name_of_order(std::span<const Life> lives) {
   return name;
 }
 
-/// A ledger of no era is empty, or has been migrated.
-const Ledger& ledger_to_inherit(const MemberSetup& setup, std::span<const Offer> offers) {
-  const Ledger& best = *most_advanced(offers).ledger;
-  if (best.generation.era != 0 || !setup.choose_migrated) return best;
+/// None once an era has begun. A ledger of no era is empty, or has been migrated.
+std::vector<const Ledger*> migrated_ledgers(const MemberSetup& setup, std::span<const Offer> offers) {
+  if (most_advanced(offers).ledger->generation.era != 0 || !setup.choose_migrated) return {};
   std::vector<const Ledger*> ledgers(offers.size());
   std::ranges::transform(offers, ledgers.begin(), &Offer::ledger);
-  return setup.choose_migrated(ledgers);
+  return ledgers;
+}
+
+const Ledger& ledger_to_inherit(const MemberSetup& setup, std::span<const Offer> offers) {
+  const std::vector<const Ledger*> migrated = migrated_ledgers(setup, offers);
+  return migrated.empty() ? *most_advanced(offers).ledger : setup.choose_migrated(migrated);
 }
 
 /// Whether it is an earlier era of the same production, and not of one that had its name.
@@ -117,7 +121,7 @@ void Founding::finish() {
 }
 
 void Founding::give_order() {
-  if (doubt() == Doubt::kAhead) order_ = name_of_order(verdict_.lives);
+  if (needs_only_consent(doubt())) order_ = name_of_order(verdict_.lives);
 }
 
 void Founding::describe(Starting& starting, std::uint64_t number_on_disk) const {
@@ -226,6 +230,9 @@ Founding::Opening Founding::open(const Scene& scene, const Plan& plan, const Gen
   const bool is_wound_back = begin_generation(opening.ledger, fresh, scene.setup.rate, first);
   if (plan.right == Plan::Right::kEra) {
     seat_anew(opening.ledger, plan.gathering, *era_);
+    if (const auto migrated = migrated_ledgers(scene.setup, offers);
+        !migrated.empty() && scene.setup.may_be_mixed(migrated))
+      opening.doubt = Doubt::kMixedStores;
   } else {
     seat_holders(opening.ledger, plan.gathering, before);
     if (is_wound_back) opening.doubt = Doubt::kAhead;
@@ -271,7 +278,7 @@ void Founding::propose(const Scene& scene) {
   const PerMember<Life> lives = lives_in(plan.gathering);
   const auto may_go_ahead = [&](Doubt doubt) {
     const auto has_order = [&](const Offer& offer) { return offer.terms.order == name_of_order(lives); };
-    return doubt == Doubt::kNone || (doubt == Doubt::kAhead && std::ranges::any_of(offers, has_order));
+    return doubt == Doubt::kNone || (needs_only_consent(doubt) && std::ranges::any_of(offers, has_order));
   };
   if (verdict_.lives != lives || scene.now >= verdict_.expires)
     verdict_ = {lives, open(scene, plan, {}, *first).doubt, scene.now + kVerdictLasts};

@@ -14,7 +14,13 @@ enum class Doubt : std::uint8_t {
   kDisksLost,     ///< Three routers have fewer than two tickets.
   kThirdMissing,  ///< There are only two routers, and their disks do not vouch for each other.
   kAhead,         ///< The schedule has run on a later time than this, and would be wound back.
+  kMixedStores,   ///< An earlier release left them, and one may be a rehearsal's.
 };
+
+/// Whether the routers have their tickets, so that an order needs no new era.
+constexpr bool needs_only_consent(Doubt doubt) {
+  return doubt == Doubt::kAhead || doubt == Doubt::kMixedStores;
+}
 
 /// One router's part in founding a generation: it weighs the offers, proposes or takes up a proposal, and
 /// waits for the promises. The member saves the number, and begins each new life.
@@ -49,7 +55,7 @@ class Founding {
 
   /// Why the start that it could make waits for an order.
   Doubt doubt() const { return verdict_.doubt; }
-  /// It counts only under Doubt::kAhead, and then until one of the processes ends.
+  /// It counts only if `needs_only_consent`, and then until one of the processes ends.
   void give_order();
   void set_era(const Era& era) { era_ = era; }
 

@@ -20,7 +20,7 @@ constexpr bool is_in_log(ShowTime time) { return time >= ShowTime() && time <= k
 /// Each generation numbers its rows from 1, in a volume of its own. A tick can air and then be lost with the
 /// power, so the next generation cannot know how far the numbers had really come.
 enum class VolumeId : std::uint64_t {};
-/// Comes before a volume that an order began from nothing. The production may have run anywhere until then.
+/// Comes before a volume that an order began. The production may have run anywhere until then.
 inline constexpr VolumeId kUnknownVolume{1};
 using RowNumber = std::uint64_t;
 
@@ -53,6 +53,7 @@ struct VolumeHead {
   ShowTime until;  ///< Any further row is of this time or later.
   ShowTime last_row;
   std::optional<WindBack> wind_back;
+  std::uint64_t era = 0;  ///< Its generation's.
 
   bool operator==(const VolumeHead&) const = default;
 };

@@ -45,7 +45,7 @@ class Member {
   void receive(MonoTime now, Id from, const Report& report);
   /// The last poll's save is on disk.
   void saved() { archive_.finish_save(); }
-  /// Lets a start wind the schedule back. It does nothing unless the doubt is Doubt::kAhead.
+  /// Lets a start go ahead, if its doubt `needs_only_consent`.
   void give_order() { founding_.give_order(); }
   /// Draws and saves a ticket for an era that is called for, unless it has one. It carries on meanwhile.
   void draw_ticket(std::uint64_t era);

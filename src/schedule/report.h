@@ -36,7 +36,7 @@ struct Starting {
   PerMember<SeenSave> seen{};
 
   DrawnTicket drawn;        ///< Once it is on disk.
-  std::uint64_t order = 0;  ///< Names the processes that it has been ordered to wind the schedule back with.
+  std::uint64_t order = 0;  ///< Names the processes that it has been ordered to start with.
   std::optional<SeatRequest> request;
   std::optional<Proposal> proposal;
   bool has_promised = false;

@@ -18,6 +18,8 @@ struct MemberSetup {
   /// Chooses among ledgers that an older release stored, which have no show id to say that they belong
   /// together.
   std::function<const Ledger&(std::span<const Ledger* const>)> choose_migrated;
+  /// Whether that choice must wait for an order.
+  std::function<bool(std::span<const Ledger* const>)> may_be_mixed;
 
   /// Never 0, which stands for none.
   std::uint64_t draw() const { return std::max<std::uint64_t>(random(), 1); }

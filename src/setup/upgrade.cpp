@@ -8,6 +8,7 @@
 #include "setup/home.h"
 #include "show/private_file.h"
 #include "show/reload.h"
+#include "show/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 
@@ -45,6 +46,32 @@ std::set<Id> old_schedules_in(const fs::path& store) try {
   return {};  // The router says what is wrong with a store when it opens it.
 }
 
+Loss work_lost(const Show& show, Id production, const schedule::Ledger& ledger) {
+  const std::string name = show.name_of(production);
+  const auto is_gone = [&](Id camera) { return !show.cameras.contains(camera); };
+  for (const auto& [id, output] : ledger.state.outputs) {
+    const bool stays = show.outputs.contains(id);
+    if (!stays && !output.locked_by.empty())
+      return fmt::format("lacks an output of {} that {} has locked", name, output.locked_by);
+    for (auto at = output.cuts.lower_bound(ledger.next); at != output.cuts.end(); ++at) {
+      const Switch& cut = at->second;
+      if (cut.is_booking() && (!stays || std::ranges::any_of(cut.cameras, is_gone)))
+        return fmt::format("lacks {} of {} that {} has booked", stays ? "a camera" : "an output", name,
+                           cut.operator_name);
+    }
+  }
+  return std::nullopt;
+}
+
+Loss work_lost(const Show& show, const fs::path& store) try {
+  for (const auto& [id, ledger] : StoreFile(store / kStoreFileName).first_releases_ledgers(show)) {
+    if (Loss loss = work_lost(show, id, ledger)) return loss;
+  }
+  return std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // A damaged store counts as lost.
+}
+
 /// Release 1.0.0 kept no copy of its file, and a copy is not found once a hub or the file has been renamed.
 Loss loss_by_stores(const fs::path& state, const Show& show, const NodeConfig& router) {
   if (std::ranges::none_of(show.nodes, [](const auto& node) { return has_store(node.second); })) {
@@ -58,6 +85,7 @@ Loss loss_by_stores(const fs::path& state, const Show& show, const NodeConfig& r
   }
   const std::set<Id> keys = old_schedules_in(router.store);
   if (keys.empty()) return std::nullopt;
+  if (Loss loss = work_lost(show, router.store)) return loss;
   std::set<std::string> missing;
   for (const auto& [id, production] : show.productions) {
     if (!keys.contains(id) && std::ranges::count(production.routers, router.id) > 0)
@@ -111,9 +139,18 @@ UpgradeGuard::UpgradeGuard(fs::path file, const ShowFile& own, Id router) : file
     save_at_once([&] { write_private_file(copy, own.text); });
     last_ran_[copy] = show;
   }
+  // That release wrote nothing that names its stores. Only its bundle shows that there was one.
+  if (last_ran_.empty() && load_bundle_file(*show, self).is_from_first_release) {
+    missing_store_ = fmt::format(
+        "{0} has a bundle from release 1.0.0, but {1} has no schedule of that release; put `stores` back as "
+        "it "
+        "was. If its disk is new, delete its bundle, run `framelock secrets`, and restart {0} on the new one",
+        self.name, self.store.string());
+  }
 }
 
 std::optional<std::string> UpgradeGuard::objection_to(const ShowFile& first) const try {
+  if (missing_store_) return missing_store_;
   const Loss loss = loss_of_all(
       last_ran_, [&](const Show& last) { return loss_between(last, *read_show({.file = first}, {file_})); });
   return loss ? Loss(fmt::format("the file {} at a router; {}", *loss, kRemedy)) : std::nullopt;

@@ -20,6 +20,7 @@ class UpgradeGuard {
   std::filesystem::path file_;
   /// By where each copy is. Routers that share a folder may have stopped on different files.
   std::map<std::filesystem::path, ShowPtr> last_ran_;
+  std::optional<std::string> missing_store_;  ///< The objection to any file.
 };
 
 }  // namespace framelock

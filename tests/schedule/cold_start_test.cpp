@@ -1,6 +1,5 @@
 #include "schedule/cold_start.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "migration/origins.h"
@@ -63,6 +62,18 @@ TEST(MigratedLedgers, OneThatHasRunBeatsThoseThatHaveNot) {
   expect_choice({kShow, unused, {}}, 2);
 }
 
+TEST(MigratedLedgers, WaitForAnOrderUnlessAllCanBeSoundDisksOfOneShow) {
+  const Ledger later = show_of(7, 3, kNow - 1000, 4);
+  const Ledger foreign = show_of(8, 1, kNow - 1000, 4);
+  const Ledger empty;
+  EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &kShow, &later}));
+  EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &kShow, &foreign}));
+  EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &empty, &foreign}));
+  EXPECT_FALSE(migration::may_be_mixed(std::array{&kShow, &later, &later}));
+  EXPECT_FALSE(migration::may_be_mixed(std::array{&kShow, &empty, &later}));
+  EXPECT_FALSE(migration::may_be_mixed(std::array{&empty, &empty, &empty}));
+}
+
 TEST(ColdStart, ANewRateKeepsCamerasLocksAndTheTimesOfBookings) {
   for (const Rate rate : {Rate{25, 1}, Rate{60'000, 1001}}) {
     const FrameNumber first = rate.frame_from(Rate{}.capture(kNow));
@@ -89,13 +100,6 @@ TEST(ColdStart, OnlyAScheduleThatIsFarAheadIsWoundBack) {
   Ledger little = ahead;
   EXPECT_FALSE(begin_generation(little, kFresh, {}, ahead.next - 100));
   EXPECT_EQ(little.first, ahead.next);
-}
-
-// Expected to fail: journal/bug-upgraded-shows-share-an-origin.md shows why.
-TEST(KnownBug, ARehearsalThatBeganOnACopyOfTheStoresLosesToTwoOfTheShowsDisksAtTheUpgrade) {
-  const Ledger rehearsal = show_of(7, 3, kNow - 1000, 4);
-  const Ledger chosen = migration::choose_ledger(std::array{&kShow, &kShow, &rehearsal});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(on_air(chosen), camera(2)), "on_air");
 }
 
 }  // namespace

@@ -228,6 +228,36 @@ TEST_F(OldFolder, StartsNoRouterOnAFileThatTakesFromTheLastGoodOne) {
   EXPECT_TRUE(request);
 }
 
+TEST_F(OldFolder, StartsNoRouterOnAFileThatLacksWhatItsStoreHasLockedOrBooked) {
+  leave_store();
+  EXPECT_THAT(
+      verdict_on(replaced(first, "outputs = 3", R"(output = [{ name = "out1" }, { name = "out3" }])")),
+      HasSubstr("lacks an output of world that engineer has locked"));
+  EXPECT_THAT(verdict_on(replaced(first, "\"v2\"", "\"v9\"")), HasSubstr("that engineer has booked"));
+  EXPECT_EQ(verdict_on(first), "nothing was refused");
+}
+
+TEST_F(OldFolder, IsNotFoundedByARouterThatHasTheFirstReleasesBundleAndNoneOfItsStores) {
+  const fs::path bundle = scratch / "secrets/london/r1.bundle";
+  fs::remove_all(scratch / "secrets");
+  for (const std::string& router : kRouters) {
+    write_private_file(scratch / "secrets" / (router + ".bundle"),
+                       "version = 1\ncircle = 0\nsecret = \"" + std::string(64, 'a') + "\"\n");
+  }
+  const auto objection_at = [&](const std::string& router, const std::string& stores) {
+    const std::string text = "stores = \"" + stores + "\"\n" + first;
+    EXPECT_EQ(verdict_on(text, router), "nothing was refused");
+    return objection_to(text);
+  };
+  store = scratch / "old/london/r2/schedule.db";
+  leave_store();
+  EXPECT_THAT(objection_at("london/r2", "new"), HasSubstr("has no schedule of that release"));
+  EXPECT_THAT(objection_at("london/r1", "old"), HasSubstr("has no schedule of that release"));
+  fs::remove(bundle);
+  EXPECT_EQ(objection_at("london/r1", "old"), "");
+  EXPECT_EQ(objection_at("london/r2", "old"), "");
+}
+
 TEST_F(OldFolder, GoesByItsStoresIfNoFileWasKept) {
   leave_store();
   EXPECT_THAT(verdict_on(renamed), HasSubstr("has the production final, of which the store"));

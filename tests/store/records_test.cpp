@@ -117,6 +117,19 @@ TEST_F(Stores, CountEachCopiedScheduleAsACopyUntilItIsSavedAgain) {
   EXPECT_EQ(store->load(kOther).snapshot, Buffer{1});
 }
 
+TEST_F(Stores, ThatAreCopiesDropWhatIsTrueOnlyOfTheOriginal) {
+  put("original/a", Buffer{1});
+  open(scratch / "r1");
+  EXPECT_TRUE(store->get("original/a"));
+  store.reset();
+  fs::copy(scratch / "r1", scratch / "copy");
+  for (int start = 0; start < 2; ++start) {
+    open(scratch / "copy");
+    EXPECT_FALSE(store->get("original/a"));
+    save(kWorld);
+  }
+}
+
 TEST_F(Stores, CountAnOlderFileThatIsPutBackInPlaceAsACopy) {
   save(kWorld);
   store.reset();

@@ -1,5 +1,7 @@
 // First starts and orders: of a show, of its productions, and of its catalogue.
+#include "migration/origins.h"
 #include "router/router.h"
+#include "support/as_run.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -106,6 +108,50 @@ TEST(FoundingThatAPowerCutInterrupts, IsFinishedByTheNextTry) {
     studio.world.run_for(4s);
     EXPECT_EQ(on_air(studio), "v1/cam1");
   }
+}
+
+/// The stores are as a migration leaves them. a/r3's was copied from the show's, and has since run a
+/// rehearsal.
+class RehearsalAtTheUpgrade : public testing::Test {
+ protected:
+  RehearsalAtTheUpgrade() {
+    for (const std::string& router : kRouters) {
+      const bool has_rehearsed = router == "a/r3";
+      stop(studio, {router});
+      schedule::Ledger ledger;
+      ledger.begin(migration::with_origin({.number = has_rehearsed ? 3U : 2U}, 7), 1000);
+      ledger.next += 10;
+      ledger.state.outputs[kOutput].cuts = {{0, {{id_of(has_rehearsed ? "v1/cam4" : "v1/cam2")}}}};
+      Disk::Contents& disk = studio.cluster.disk(id_of(router)).contents;
+      disk.schedules[kHome].snapshot = encode(ledger);
+      disk.log.add(
+          migration::number_old_rows({cut_at(studio.world.now() - (has_rehearsed ? 24h : 48h))}).at(0));
+    }
+    start(studio, kRouters);
+    studio.desk().apply(studio.cluster.engineer().first_version().file, [](const ApplyAnswer& /*answer*/) {});
+    studio.world.run_for(20s);
+    EXPECT_FALSE(studio.view().live);
+    EXPECT_THAT(alarms(studio, "a/r1", "start_needs_order"), testing::HasSubstr("rehearsal"));
+  }
+  void expect_start_with(const std::string& camera, int cuts) {
+    studio.world.run_for(40s);
+    EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), camera);
+    EXPECT_EQ(std::ranges::count(studio.as_run(0, 100).value(), "anna", &AsRun::operator_name), cuts);
+  }
+
+  Studio studio{"", "", 0.1, 0, "", "", 3, false};
+};
+
+TEST_F(RehearsalAtTheUpgrade, LeavesNoScheduleOrCutOnceItsStoreHasBeenEmptied) {
+  stop(studio, {"a/r3"});
+  empty_disks(studio, {"a/r3"});
+  start(studio, {"a/r3"});
+  expect_start_with("v1/cam2", 1);
+}
+
+TEST_F(RehearsalAtTheUpgrade, IsTakenForTheShowOnAnOrder) {
+  studio.desk().post([this](MonoTime now) { studio.desk().order_start(now, kHome); });
+  expect_start_with("v1/cam4", 2);
 }
 
 /// The production is on camera 2, and has a lock and a booking.
@@ -291,6 +337,15 @@ TEST_F(Eras, AnOrderForTheCatalogueCannotBeUsedTwice) {
   EXPECT_EQ(repeats_from(studio, first), 0);
 }
 
+TEST_F(Eras, AProductionThatIsAddedAfterAnOrderForTheCatalogueHasAWholeLog) {
+  ASSERT_EQ(apply_text(studio, opening, Insistence::kOrderCatalogue).result, ApplyResult::kApplied);
+  studio.world.run_for(1s);
+  ASSERT_EQ(apply_text(studio, renamed("final"), Insistence::kForce).result, ApplyResult::kApplied);
+  studio.world.run_for(10s);
+  ASSERT_TRUE(studio.record.streams.at({id_of("final/out1"), id_of("a/receiver")}).rows.back().picture);
+  EXPECT_TRUE(studio.as_run(0, 100));
+}
+
 TEST_F(Eras, AnOrderThatIsLostIsSentAgain) {
   lose_schedules({"a/r2", "a/r3"});
   const ShowTime mended = studio.world.now() + 500ms;
@@ -397,6 +452,19 @@ TEST_F(ErasWithSpares, RoutersThatWereOrderedAwayFollowTheNewShowThoughTheyMadeV
   for (const std::string& router : kRouters) EXPECT_EQ(text_at(studio, router), on_other_routers());
   expect_all_kept();
   EXPECT_EQ(repeats_from(studio, first), 0);
+}
+
+TEST_F(ErasWithSpares, TheLogStaysInDoubtIfRoutersThatWereOrderedAwayAllReturnEmpty) {
+  stop(studio, kRouters);
+  ASSERT_EQ(order_away().result, ApplyResult::kApplied);
+  studio.world.run_for(8s);
+  order(studio);
+  expect_afresh();
+  empty_disks(studio, kRouters);
+  start(studio, kRouters);
+  studio.world.run_for(70s);
+  EXPECT_FALSE(studio.as_run(0, 100));
+  EXPECT_TRUE(studio.as_run(studio.leaving_in(-1min), 100));
 }
 
 TEST_F(ErasWithSpares, AFileThatNamesThreeOtherRoutersIsNoFirstStart) {

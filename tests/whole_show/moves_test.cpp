@@ -514,6 +514,26 @@ TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtUntilEachStayHasBeenC
   }
 }
 
+TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtIfNoDiskRecallsTheStayBetween) {
+  abandon(kRouters, kInB);
+  order();
+  studio.shown(studio.press(Take{to(2)}).frame);
+  stop(studio, kInB);
+  start(studio, kRouters);
+  studio.world.run_for(10s);
+  abandon({}, kRouters);
+  order();
+  const Answer take = studio.press(Take{to(1)});
+  ASSERT_EQ(take.result, Result::kAck);
+  const Names emptied{"b/r1", "b/r2", "b/r3", "a/desk", "b/desk"};
+  stop(studio, emptied);
+  for (const std::string& node : emptied) studio.cluster.disk(id_of(node)).contents = {};
+  start(studio, emptied);
+  studio.world.run_for(70s);
+  EXPECT_FALSE(studio.as_run(0, 1000));
+  EXPECT_THAT(studio.as_run(take.frame, 1000), testing::Optional(testing::SizeIs(1)));
+}
+
 TEST_F(Moves, ByAnOrderLeaveTheLogInDoubtThoughNothingThatRunsHasHeardOfTheOldRouters) {
   const Buffer version = encode(*studio.desk().version());
   stop(studio, everyone());
@@ -551,6 +571,30 @@ class MovesOffAir : public Moves {
     apply(opening += "\n[catalogue]\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]\n");
     studio.world.run_for(12s);
     EXPECT_EQ(seats(kReservedId), kOthers);
+  }
+  /// a/r1 and a/r2 die with a cut that a/r3 lacks.
+  void lose_two_while_the_third_lags() {
+    isolate(studio, {"a/r3"}, 5s);
+    studio.world.run_for(1s);
+    const Answer take = studio.press(Take{to(2)});
+    EXPECT_EQ(take.result, Result::kAck);
+    cuts.push_back(take.frame);
+    studio.world.run_for(1s);
+    stop(studio, {"a/r1", "a/r2"});
+  }
+  /// Returns the frame of the first cut after the order.
+  FrameNumber order_away() {
+    studio.world.run_for(10s);
+    apply(on(kOthers));
+    order();
+    cuts.push_back(studio.press(Take{to(1)}).frame);
+    await_seats(kOthers);
+    return cuts.back();
+  }
+  void expect_lasting_doubt_before(FrameNumber since) {
+    studio.world.run_for(70s);
+    EXPECT_FALSE(studio.as_run(0, 1000));
+    EXPECT_THAT(studio.as_run(since, 1000), testing::Optional(testing::SizeIs(1)));
   }
 };
 
@@ -596,18 +640,8 @@ TEST_F(MovesOffAir, ByAnOrderStartFromTheOneOldRouterThatIsLeft) {
 }
 
 TEST_F(MovesOffAir, ByAnOrderFromARouterThatLaggedLeaveTheLogInDoubtUntilAnotherIsBack) {
-  isolate(studio, {"a/r3"}, 5s);
-  studio.world.run_for(1s);
-  const Answer take = studio.press(Take{to(2)});
-  ASSERT_EQ(take.result, Result::kAck);
-  cuts.push_back(take.frame);
-  studio.world.run_for(1s);
-  stop(studio, {"a/r1", "a/r2"});
-  studio.world.run_for(10s);
-  apply(on(kOthers));
-  order();
-  const FrameNumber since = cuts.emplace_back(studio.press(Take{to(1)}).frame);
-  await_seats(kOthers);
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
   EXPECT_EQ(studio.as_run(0, 1000), std::nullopt);
   EXPECT_THAT(studio.as_run(since, 1000), testing::Optional(testing::SizeIs(1)));
   restart(studio, kOthers);
@@ -616,6 +650,39 @@ TEST_F(MovesOffAir, ByAnOrderFromARouterThatLaggedLeaveTheLogInDoubtUntilAnother
   start(studio, {"a/r1", "a/r2"});
   studio.world.run_for(35s);
   EXPECT_EQ(logged(), cuts);
+}
+
+TEST_F(MovesOffAir, ByAnOrderLeaveTheLogInDoubtIfItGoesBackToEmptyDisks) {
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
+  for (const char* router : {"a/r1", "a/r2"}) studio.cluster.disk(id_of(router)).contents = {};
+  start(studio, {"a/r1", "a/r2"});
+  apply(on(kRouters));
+  await_seats(kRouters, 1min);
+  expect_lasting_doubt_before(since);
+}
+
+TEST_F(MovesOffAir, ByAnOrderLeaveTheLogInDoubtIfAnOldRouterReturnsOnABackup) {
+  Disk& disk = studio.cluster.disk(id_of("a/r1"));
+  const Disk::Contents backup = disk.contents;
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
+  disk.contents = backup;
+  disk.mark_as_copy();
+  start(studio, {"a/r1"});
+  expect_lasting_doubt_before(since);
+}
+
+TEST_F(MovesOffAir, ByAnOrderLeaveTheLogInDoubtIfTheOldRoutersLeaveTheFile) {
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
+  std::string text = on(kOthers);
+  const std::string table = "[[hub.router]]\n";
+  for (std::size_t at = 0; const char* name : {"new1", "new2"})
+    text.insert(at = text.find(table, at) + table.size(), fmt::format("name = \"{}\"\n", name));
+  apply(text);
+  ASSERT_FALSE(studio.desk("b").show().nodes.contains(id_of("a/r1")));
+  expect_lasting_doubt_before(since);
 }
 
 /// The stayers have saved the claim, which voids the leaver's ticket, and the newcomer has yet to save its

@@ -52,8 +52,9 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
   const std::size_t needed = is_ordered || production.added > 1 ? 2 : 3;
   const bool is_due = (is_ordered || is_first_start) && gathering.routers.size() >= needed;
   gathering.due_since = is_due ? std::min(gathering.due_since, now) : kNever;
+  const std::uint64_t least = least_era(production.added, state.version) + (is_first_start ? 0 : 1);
   // Another of the catalogue's routers may have called for a later one.
-  return is_due ? std::max({latest + 1, least_era(production.added, state.version), drawn_for}) : 0;
+  return is_due ? std::max({latest + 1, least, drawn_for}) : 0;
 }
 
 std::vector<catalogue::Entry> EraCaller::entries(MonoTime now, const Show& show,

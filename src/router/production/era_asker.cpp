@@ -36,8 +36,8 @@ void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
 }
 
 void EraAsker::order(MonoTime now) {
-  // Its tickets are good, so it needs no catalogue to wind the schedule back.
-  if (member_.doubt() == schedule::Doubt::kAhead) return member_.give_order();
+  // Its tickets are good, so it needs no catalogue.
+  if (schedule::needs_only_consent(member_.doubt())) return member_.give_order();
   if (!needs_order(now)) return;
   ordered_until_ = now + kOrderLasts;
   ordered_in_ = member_.papers().era;

@@ -28,6 +28,13 @@ std::string explain(schedule::Doubt doubt) {
            "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
            "twice.";
   }
+  if (doubt == schedule::Doubt::kMixedStores) {
+    return "The stores of the earlier release do not share one history, so one may be a rehearsal's. Stop "
+           "that "
+           "router, empty its store and start it again. Or order a start, which takes the latest schedule of "
+           "the "
+           "history that most of them have, and puts the cuts of all three in the as-run log.";
+  }
   if (doubt == schedule::Doubt::kThirdMissing) {
     return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
            "switches, bookings and locks may be only on the third. Start that router, or order a start from "

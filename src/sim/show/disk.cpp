@@ -35,6 +35,8 @@ RecordTable Disk::with_waiting() const {
 
 void Disk::mark_as_copy() {
   for (auto& [production, stored] : contents.schedules) stored.is_copy = stored != schedule::Stored{};
+  for (const std::string& name : contents.records.names(kOriginalsRecords))
+    contents.records.put(name, std::nullopt);
 }
 
 void Disk::add(std::vector<AsRun> entries, std::function<void()> done) {
