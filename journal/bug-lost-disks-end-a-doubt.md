@@ -16,10 +16,10 @@ The last two were found by reading, and have no test of their own.
 
 **A false doubt.** A production that was first added after an order for the catalogue had an era that looked ordered, so every search of its whole log was a 503. The first number in each of the catalogue's eras is now kept for first starts.
 
-**Wrong guess.** Two tests of empty disks passed before the mend. A router that no longer holds a production hears only of its newest volume, so it ended nothing until the production moved back. And the new routers
+**Wrong guess.** Two tests of empty disks passed before the mend. A router that no longer holds a production hears only of its newest volume, so it ended nothing until the production moved back. And the new routers probably
 had heard of a first row that nobody held, which is a doubt by itself.
 
-**Tests.** `MovesOffAir.ByAnOrderLeaveTheLog*`, `MovesBetweenHubs.ByOrdersToAndFro*`, `ErasWithSpares.TheLogStays*` and `Eras.AProductionThatIsAddedAfter*`.
+**Tests.** `MovesOffAir.ByAnOrderLeaveTheLog*`, `MovesBetweenHubs.ByOrdersToAndFro*` and `Eras.AProductionThatIsAddedAfter*`. `ErasWithSpares.TheLogStays*` passes with the first mend undone too.
 
 **Cost.** After two lost disks, an export of everything needs `partial=1` until that time expires. So it does after an era that never ran, which looks like one whose routers are lost.
 

@@ -23,8 +23,8 @@ struct TakenPart {
 /// A copy of the store would not know how far those volumes went on.
 std::string taken_part_prefix() { return std::string(kOriginalsRecords) + "as-run/taken-part/"; }
 
-void put(Records& records, std::string name, const auto& record) {
-  records.put(std::move(name), record.volumes.empty() ? std::nullopt : std::optional(encode(record)), {});
+void put(Records& records, const std::string& name, const auto& record) {
+  records.put(name, record.volumes.empty() ? std::nullopt : std::optional(encode(record)), {});
 }
 
 Volume volume_of(VolumeId id, const HeldRows& held) {
