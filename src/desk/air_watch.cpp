@@ -52,8 +52,12 @@ Air AirWatch::air_without_report(MonoTime now, Id receiver, const Output& output
   switch (reach_.find(now, receiver, output)) {
     case ReachWatch::Finding::kSiteAnswers:
       return {Air::State::kAbsent, node_.show().name_of(receiver) + " does not answer this desk"};
+    case ReachWatch::Finding::kSiteHearsIt:
+      return {Air::State::kUnheard,
+              node_.show().name_of(receiver) + " answers its routers, but not this desk"};
     case ReachWatch::Finding::kSiteIsLost:
-      return {Air::State::kAbsent, site + " is down, or cut off from all that feed it"};
+      return {Air::State::kUnheard,
+              site + " is down, or cut off from all that feed it, with at best a fallback"};
     case ReachWatch::Finding::kUnknown:
       break;
   }

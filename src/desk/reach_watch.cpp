@@ -54,13 +54,22 @@ bool ReachWatch::on_answer(MonoTime now, const Message& message) {
 
 ReachWatch::Finding ReachWatch::find(MonoTime now, Id receiver, const Output& output) const {
   const Site& site = site_of(receiver);
+  const auto answer_of = [&](Id node, Duration back_for) -> const Reach* {
+    const Witness* witness = lookup(witnesses_, std::pair(site.id, node));
+    if (witness == nullptr || !witness->answer || witness->back > now - back_for) return nullptr;
+    return witness->answer->request.asked > now - true_for_ ? &*witness->answer : nullptr;
+  };
   const auto count = [&](const std::vector<Id>& nodes, bool is_reached, Duration back_for = 0s) {
     return std::ranges::count_if(nodes, [&](Id node) {
-      const Witness* witness = lookup(witnesses_, std::pair(site.id, node));
-      return witness != nullptr && witness->answer && witness->answer->request.asked > now - true_for_ &&
-             witness->answer->is_reached == is_reached && witness->back <= now - back_for;
+      const Reach* answer = answer_of(node, back_for);
+      return answer != nullptr && answer->is_reached == is_reached;
     });
   };
+  const auto hears_it = [&](Id router) {
+    const Reach* answer = answer_of(router, 0s);
+    return answer != nullptr && std::ranges::count(answer->receivers, receiver) > 0;
+  };
+  if (std::ranges::any_of(site.routers, hears_it)) return Finding::kSiteHearsIt;
   if (count(site.routers, true, kLinksReturnWithin) > 0) return Finding::kSiteAnswers;
   // A desk that is cut off may still hear a few who are cut off with it, so most must agree.
   const std::vector<Id> feeders = feeders_of(site, output);

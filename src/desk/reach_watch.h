@@ -10,7 +10,8 @@ class ReachWatch {
  public:
   enum class Finding : std::uint8_t {
     kSiteAnswers,  ///< So the fault is the receiver's.
-    kSiteIsLost,   ///< To those who feed it too, so that it has nothing to air.
+    kSiteHearsIt,  ///< So the fault is on the desk's way to it.
+    kSiteIsLost,   ///< To those who feed it too. It may still air a fallback of its own.
     kUnknown,
   };
 

@@ -55,7 +55,7 @@ struct Node::Parts final : Mesh::Owner {
       node.send(now, message.from, Topic::kStatus, node.status(now));
     } else if (message.topic == Topic::kReachRequest) {
       if (const auto request = decode<ReachRequest>(message.body))
-        node.send(now, message.from, Topic::kReach, Reach{*request, reaches(now, request->site)});
+        node.send(now, message.from, Topic::kReach, reach(now, *request));
     } else if (historian && (message.topic == Topic::kFacts || message.topic == Topic::kHistoryRequest ||
                              message.topic == Topic::kHistory)) {
       historian(now, message);
@@ -90,16 +90,17 @@ struct Node::Parts final : Mesh::Owner {
   }
 
   /// Links that still seem to be up are watched closely, so that a later answer is soon sure. None is made.
-  bool reaches(MonoTime now, Id site) {
-    if (site == node.self().site) return true;
-    bool is_reached = false;
+  Reach reach(MonoTime now, const ReachRequest& request) {
+    const Id site = request.site;
+    Reach answer{request, site == node.self().site};
     for (const auto& [id, peer] : mesh.peers()) {
       if (peer.config == nullptr || peer.config->site != site || peer.config->role == Role::kDesk) continue;
       if (!mesh.health(now, id).up) continue;
       mesh.keep(now, id, Attention::kActive);
-      is_reached = true;
+      answer.is_reached = true;
+      if (peer.config->role == Role::kReceiver) answer.receivers.push_back(id);
     }
-    return is_reached;
+    return answer;
   }
 
   MonoTime poll_versions(MonoTime now) {

@@ -130,7 +130,7 @@ test("a dead receiver takes every output off air, stops the monitor, and leaves 
   await tab.says("#last-trouble", /From .* UTC: 12 of 12 outputs/);
 });
 
-test("a desk that hears nobody does not claim that a hub is off air, until its venues say so", async () => {
+test("a desk that hears nobody does not claim that a hub is off air, even when its venues have lost it too", async () => {
   const hub = [...ROUTERS, "london/receiver"];
   const venues = ["v1", "v2", VENUE];
   for (const name of [...venues, ...hub]) show.signal(name, "SIGSTOP");
@@ -139,8 +139,8 @@ test("a desk that hears nobody does not claim that a hub is off air, until its v
     await tab.says("#air", /NO REPORT.*london is down, or only cut off from this desk/);
     assert.match(show.succeed("status"), /^12 of 12 outputs NO REPORT: london.*^v1 +venue +NO ANSWER/ms);
     for (const name of venues) show.signal(name, "SIGCONT");
-    await tab.says("#state", /^Not live.* 12 of 12 outputs OFF AIR$/);
-    await tab.says("#air", /OFF AIR.*london is down, or cut off from all that feed it/);
+    await tab.says("#air", /NO REPORT.*london is down, or cut off from all that feed it/);
+    await tab.says("#state", /^Not live.* 12 of 12 outputs NO REPORT$/);
   } finally {
     for (const name of [...venues, ...hub]) show.signal(name, "SIGCONT");
   }

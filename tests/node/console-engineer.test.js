@@ -241,7 +241,7 @@ describe("the engineer's page", () => {
     await tab.says("#as-run", second);
   });
 
-  test("a dead hub is off air, in part where another hub has the output, and its log is said to be missing", async () => {
+  test("a dead receiver is off air, in part where another has the output, and a dead hub has no report or log", async () => {
     const wall = new Tab(await browser.newPage({ viewport: { width: 1366, height: 900 } }));
     await wall.page.goto(`${show.url}/#token=${show.token}&wall`);
     await wall.says("#state", /^Live$/);
@@ -255,11 +255,8 @@ describe("the engineer's page", () => {
       await wall.page.screenshot({ path: path.join(process.env.FRAMELOCK_SCREENSHOTS, "in-part.png") });
 
     await Promise.all(FAR_HUB.map((name) => show.stop(name)));
-    await wall.says(
-      `${monitor} .air:not(.over-picture)`,
-      /OFF AIR.*cut off from all that feed it.*Frozen at/,
-    );
-    await wall.says("#state", /^Not live: no router confirms this · 15 of 30 outputs OFF AIR$/);
+    await wall.says(`${monitor} .air:not(.over-picture)`, /FROZEN.*at london.*\. No report from Frankfurt/);
+    await wall.says("#state", /^Not live: no router confirms this · 1 of 30 outputs FROZEN, 14 NO REPORT$/);
     await tab.says("#as-run-gap", `Without ${HOST}`);
     await tab.page.click("#download");
     await tab.says("#downloaded", "incomplete");

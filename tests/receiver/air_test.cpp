@@ -196,6 +196,7 @@ class AirFromAfar : public testing::Test {
     }
     return states;
   }
+  std::string cause() const { return watch_->shared().get()->at(id_of(kOutput)).cause; }
   void cut_london_from(const char* site) {
     rig->world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("london"), .other = id_of(site)});
   }
@@ -237,11 +238,23 @@ TEST_F(AirFromAfar, AReceiverMayAnswerLaterThanItsRoutersAfterAPartition) {
   EXPECT_EQ(states(3s).back(), kAbsent) << "one that stays silent is off air";
 }
 
-TEST_F(AirFromAfar, AHubThatItsVenuesHaveLostTooIsOffAirWithinASecond) {
+TEST_F(AirFromAfar, AHubThatItsVenuesHaveLostTooIsSaidToBeWithinASecondButMayAirAFallback) {
   start(show_at(20));
   rig->world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("london")});
+  EXPECT_THAT(states(1s), testing::ElementsAre(kOnAir, kUnheard));
+  EXPECT_THAT(cause(), testing::HasSubstr("cut off from all that feed it"));
+  EXPECT_THAT(states(15s), testing::ElementsAre(kUnheard));
+  EXPECT_THAT(cause(), testing::HasSubstr("cut off from all that feed it"));
+}
+
+TEST_F(AirFromAfar, AReceiverThatItsRoutersHearIsNotOffAirUntilTheyLoseIt) {
+  start(show_at(20));
+  rig->start("london/receiver").idle = {id_of("london/r1")};
+  states(5s, true);
+  EXPECT_THAT(states(3s), testing::ElementsAre(kOnAir, kUnheard));
+  states(3s, true);
+  rig->machine("london/receiver").kill();
   EXPECT_EQ(states(1s).back(), kAbsent);
-  EXPECT_THAT(states(15s), testing::ElementsAre(kAbsent));
 }
 
 TEST(AirInTwoHubs, IsPartialOnlyWhileOneHasThePicture) {
