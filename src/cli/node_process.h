@@ -19,7 +19,9 @@ class NodeProcess {
   NodeProcess(NodeShow& show, const drill::Instruments& instruments, const VersionBoard* board);
 
   NodeSetup setup(Records& records);
-  rtp::Setup service_setup() const { return {nmos_ ? nmos_->show() : show_.show(), config_.id, platform()}; }
+  rtp::Setup service_setup() const {
+    return {nmos_ ? nmos_->show() : show_.show(), config_.id, platform(), nmos_ ? &nmos_->hold() : nullptr};
+  }
   const NodeConfig& config() const { return config_; }
   const Platform& platform() const { return instruments_.faults ? *instruments_.faults : real_platform(); }
 

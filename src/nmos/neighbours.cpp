@@ -6,11 +6,6 @@
 #include "nmos/api.h"
 
 namespace framelock::nmos {
-namespace {
-
-constexpr Duration kLongestWait = 500ms;
-
-}  // namespace
 
 std::vector<SentStream> pooled(const Show& show, const NeighboursAnswers& answers) {
   std::vector<SentStream> all;
@@ -25,12 +20,14 @@ std::vector<SentStream> pooled(const Show& show, const NeighboursAnswers& answer
   return all;
 }
 
-std::vector<SentStream> Neighbours::ask(const Show& show, Id self) {
+std::vector<SentStream> Neighbours::ask(const Show& show, Id self, bool is_back) {
   const NodeConfig& own = show.nodes.at(self);
   const MonoTime start = platform_.now();
-  const auto ask_one = [](const NodeConfig* node) {
+  const std::string target =
+      kSentPath + (is_back ? kBackQuery + std::to_string(static_cast<std::uint32_t>(self)) : "");
+  const auto ask_one = [&target](const NodeConfig* node) {
     const http::Remote remote{node->nmos.listen.ip_string(), node->nmos.listen.port};
-    return read_sent(http::fetch(remote, {"GET", kSentPath}, kLongestWait).body, node->id);
+    return read_sent(http::fetch(remote, {"GET", target}, kLongestWait).body, node->id);
   };
   std::map<Id, std::future<std::vector<SentStream>>> asked;
   for (const auto& [id, node] : show.nodes) {

@@ -6,6 +6,10 @@
 
 namespace framelock::nmos {
 
+/// After kSentPath, with its id: the receiver that asks has been away, and sends nothing until it has the
+/// answer.
+inline constexpr const char* kBackQuery = "?back=";
+
 /// What each receiver that answered has said, by its id.
 using NeighboursAnswers = std::map<Id, std::vector<SentStream>>;
 
@@ -15,12 +19,16 @@ std::vector<SentStream> pooled(const Show& show, const NeighboursAnswers& answer
 
 class Neighbours {
  public:
+  static constexpr Duration kLongestWait = 500ms;
+
   /// One that has kept it waiting is not asked again for `pass_over`.
   Neighbours(const Platform& platform, Duration pass_over) : platform_(platform), pass_over_(pass_over) {}
 
   /// Waits for their answers. One that gives none counts as sending nothing, so that a control system can
   /// put another receiver in the place of a dead one. If it comes back, it gives way (PatchBay::hear).
-  std::vector<SentStream> ask(const Show& show, Id self);
+  std::vector<SentStream> ask(const Show& show, Id self, bool is_back = false);
+  /// That receiver is back, so it is no longer passed over.
+  void welcome(Id receiver) { passed_over_until_.erase(receiver); }
 
  private:
   const Platform& platform_;

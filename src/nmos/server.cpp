@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <deque>
 
 #include "io/http_client.h"
@@ -34,6 +35,8 @@ constexpr Duration kUnregisterTime = 300ms;
 constexpr const char* kWithNews = "?news";
 /// Far below a process's limit of descriptors, which its cameras need too.
 constexpr std::size_t kMaxConnections = 128;
+
+static_assert(rtp::AddressHold::kLongestAbsence < Neighbours::kLongestWait);
 
 Machine this_machine() {
   const auto address_toward = [](const Address& to, const std::string& interface) -> std::optional<Address> {
@@ -101,6 +104,7 @@ class Server::Parts final : private http::Handler {
   }
 
   ShowPtr show() const { return view_.get()->show; }
+  rtp::AddressHold& hold() { return hold_; }
 
   void report(Status& status) const {
     const auto view = view_.get();
@@ -148,11 +152,24 @@ class Server::Parts final : private http::Handler {
   void handle(const http::Request& request, http::Reply reply) override {
     if (request.target == std::string(kRecordPath) + kWithNews) ask_twin_soon(has_heard_news_, "");
     if (request.target == kSentPath && !changes_.empty()) return reply(sent_response(sent_or_asked_for()));
+    if (const std::string back = std::string(kSentPath) + kBackQuery; request.target.starts_with(back))
+      return welcome(std::string_view(request.target).substr(back.size()), request, std::move(reply));
     if (!is_accepted_change(bay_.node(), request))
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
     changes_.emplace_back(request, std::move(reply));
     neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
       thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
+    });
+  }
+
+  /// Changes that are under way may have been judged without that receiver, so its answer waits behind them.
+  void welcome(std::string_view receiver, http::Request request, http::Reply reply) {
+    std::uint32_t id = 0;
+    std::from_chars(receiver.begin(), receiver.end(), id);
+    request.target = kSentPath;
+    neighbour_thread_.post([this, id, request = std::move(request), reply = std::move(reply)] {
+      neighbours_.welcome(Id{id});
+      thread_.post([this, request, reply] { handle(request, reply); });
     });
   }
 
@@ -178,16 +195,26 @@ class Server::Parts final : private http::Handler {
 
   /// While this receiver did not answer, another may have been given one of its addresses.
   void look_out() {
-    if (!bay_.has_connections() || std::exchange(is_looking_out_, true)) return;
-    lookout_thread_.post([this, show = bay_.show(), self = bay_.node().id] {
-      thread_.post([this, show, elsewhere = lookout_.ask(*show, self)] {
+    const MonoTime asked = platform_.now();
+    const bool is_back = is_held(asked);
+    if (!bay_.has_connections()) return hold_.lift(asked);
+    if (std::exchange(is_looking_out_, true)) return;
+    lookout_thread_.post([this, asked, is_back, show = bay_.show(), self = bay_.node().id] {
+      if (is_back) ask_twin("", Neighbours::kLongestWait);
+      thread_.post([this, asked, is_back, show, elsewhere = lookout_.ask(*show, self, is_back)] {
         is_looking_out_ = false;
-        if (show != bay_.show()) return;  // It may have taken an address that they have left since.
-        bay_.hear(elsewhere);
-        publish();
+        // Otherwise it may have taken an address that they have left since.
+        if (show == bay_.show()) {
+          bay_.hear(elsewhere);
+          publish();
+          if (is_back) hold_.lift(asked);
+        }
+        if (is_held(platform_.now())) look_out();
       });
     });
   }
+
+  bool is_held(MonoTime now) { return bay_.node().role == Role::kReceiver && hold_.is_on(now); }
 
   void count_refusal(std::string_view cause) override {
     spdlog::debug("NMOS turned a client away: {}", cause);
@@ -225,6 +252,12 @@ class Server::Parts final : private http::Handler {
     status_.publish(std::move(status));
     const auto before = view_.get();
     if (before->show == bay_.show()) return;
+    std::set<Address> connected;
+    for (const SentStream& sent :
+         bay_.node().role == Role::kReceiver ? bay_.sent() : std::vector<SentStream>{}) {
+      if (sent.order) connected.insert(sent.to);
+    }
+    hold_.addresses.publish(std::move(connected));
     if (connect_) connect_(bay_.show());
     log_changes();
     view_.publish({bay_.show(), bay_.node().id, resources_of(bay_, before->resources, platform_.wall())});
@@ -289,13 +322,13 @@ class Server::Parts final : private http::Handler {
     });
   }
 
-  void ask_twin(const std::string& query = "") {
+  void ask_twin(const std::string& query = "", Duration wait = kRequestTime) {
     const auto view = view_.get();
     if (!view->node().has_twin()) return twin_trouble_.publish({});
     const Address& twin = view->show->nodes.at(view->node().twin).nmos.listen;
     try {
       std::string record =
-          http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath + query}, kRequestTime).body;
+          http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath + query}, wait).body;
       thread_.post([this, record = std::move(record)] { follow_twin(record); });
     } catch (const std::runtime_error& error) {
       twin_trouble_.publish(error.what());
@@ -342,6 +375,7 @@ class Server::Parts final : private http::Handler {
   http::Remote found_registry_;
   Registration registration_;
 
+  rtp::AddressHold hold_;
   Latest<View> view_;
   Latest<Status> status_;
   Latest<std::string> registry_trouble_;
@@ -353,6 +387,7 @@ Server::Server(ShowPtr show, Id self, const Platform& platform)
 Server::~Server() = default;
 
 ShowPtr Server::show() const { return parts_->show(); }
+rtp::AddressHold& Server::hold() const { return parts_->hold(); }
 void Server::start(std::function<void(const ShowPtr&)> connect) { parts_->start(std::move(connect)); }
 void Server::stop() { parts_->stop(); }
 void Server::reload(const ShowPtr& show) { parts_->reload(show); }

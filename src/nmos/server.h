@@ -3,6 +3,7 @@
 
 #include "io/platform.h"
 #include "node/status.h"
+#include "rtp/address_hold.h"
 #include "show/show.h"
 
 namespace framelock::nmos {
@@ -16,6 +17,7 @@ class Server {
 
   /// With the connections laid over it, for RTP to start on.
   ShowPtr show() const;
+  rtp::AddressHold& hold() const;
   /// Starts to serve. From then on one thread calls `connect` with each such show, until `stop`.
   void start(std::function<void(const ShowPtr&)> connect);
   void stop();

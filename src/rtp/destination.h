@@ -1,6 +1,8 @@
 // One stream that a receiver sends: its sockets, and the output that fills them.
 #pragma once
 
+#include <set>
+
 #include "io/udp.h"
 #include "media/observer.h"
 #include "rtp/level_output.h"
@@ -29,6 +31,8 @@ class Destination {
   void open();
   /// Sends RTCP under this name, or none if it is empty.
   void set_session(std::string name) { session_ = std::move(name); }
+  /// Nothing goes to these addresses until the next call. It may be null.
+  void hold(std::shared_ptr<const std::set<Address>> addresses) { held_ = std::move(addresses); }
 
   /// A picture must have left before the next is played. Sound runs on into the next period.
   bool is_ready() const { return !picture_ || !picture_->is_sending(); }
@@ -46,7 +50,9 @@ class Destination {
 
   /// Null for a picture or a sound.
   DataOutput* data() const { return dynamic_cast<DataOutput*>(level_.get()); }
-  bool is_switched_off(const Address& to) const { return std::ranges::count(setting_.switched_off, to) > 0; }
+  bool is_switched_off(const Address& to) const {
+    return std::ranges::count(setting_.switched_off, to) > 0 || (held_ && held_->contains(to));
+  }
   bool send(const Batch& batch);
   void send_reports(FrameNumber frame) const;
 
@@ -59,6 +65,7 @@ class Destination {
   std::vector<Origin> origins_;
   bool needs_sockets_ = true;
   std::string session_;
+  std::shared_ptr<const std::set<Address>> held_;
 };
 
 }  // namespace framelock::rtp

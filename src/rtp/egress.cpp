@@ -35,7 +35,7 @@ void write_sdp_file(const std::filesystem::path& file, const std::string& text, 
 
 class Sender final : public ServiceLoop {
  public:
-  Sender(const Setup& setup, Service& service) : ServiceLoop(setup, service) {}
+  Sender(const Setup& setup, Service& service) : ServiceLoop(setup, service), hold_(setup.hold) {}
 
   void post(const Playout& playout) {
     const Level flow(playout.output, playout.essence, playout.level);
@@ -173,11 +173,19 @@ class Sender final : public ServiceLoop {
       saver_.save(file, [file, sdp, writer = self()] { write_sdp_file(file, sdp, writer); });
   }
 
+  MonoTime send_due(Destination& stream) {
+    const MonoTime now = clock().now();
+    if (hold_ != nullptr && hold_->is_on(now)) turns_held_ = 2;
+    stream.hold(hold_ != nullptr && turns_held_ > 0 ? hold_->addresses.get() : nullptr);
+    return stream.poll(now);
+  }
+
   MonoTime on_poll(MonoTime now) override {
-    MonoTime next = kNever;
+    turns_held_ = hold_ != nullptr && hold_->is_on(now) ? 2 : std::max(turns_held_ - 1, 0);
+    MonoTime next = turns_held_ == 1 ? now : kNever;
     for (auto& [key, stream] : streams_) {
-      MonoTime due = stream.poll(clock().now());
-      while (stream.is_ready() && play_next(key, stream)) due = stream.poll(clock().now());
+      MonoTime due = send_due(stream);
+      while (stream.is_ready() && play_next(key, stream)) due = send_due(stream);
       next = std::min(next, due);
     }
     if (!std::exchange(has_new_settings_, false)) return next;
@@ -261,6 +269,9 @@ class Sender final : public ServiceLoop {
     }
   }
 
+  AddressHold* hold_;
+  /// A hold ends a turn after it is seen to be lifted. By then the show that came of the answers is in use.
+  int turns_held_ = 0;
   PatientSaver saver_;
   std::map<Id, Flow> flows_;
   bool has_new_settings_ = false;

@@ -4,6 +4,7 @@
 #include "io/loop.h"
 #include "node/channel.h"
 #include "node/status.h"
+#include "rtp/address_hold.h"
 #include "show/show.h"
 #include "show/worker_placement.h"
 
@@ -13,6 +14,7 @@ struct Setup {
   ShowPtr show;
   Id self{};
   const Platform& clock = real_platform();
+  AddressHold* hold = nullptr;  ///< Null without NMOS.
 };
 
 enum class Priority : std::uint8_t {

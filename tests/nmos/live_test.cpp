@@ -301,5 +301,50 @@ TEST_F(LiveNmosNeighbours, OneThatReturnsLeavesItsAddressToTheOneThatWasPutInIts
   EXPECT_TRUE(eventually([&] { return sends_to(1, device) == true; }));
 }
 
+TEST_F(LiveNmosNeighbours, OneThatWakesSendsNothingToAnAddressThatWasGivenAwayMeanwhile) {
+  std::map<std::string, Child> routers;
+  for (const char* name : {"h/r1", "h/r2", "h/r3"}) {
+    routers.try_emplace(name, std::vector<std::string>{FRAMELOCK_PROGRAM, "router", file_, name},
+                        patch_.folder / "log");
+  }
+  const Address address = patch_.port();
+  UdpSocket device(address);
+  ReceiveSpace space;
+  std::set<std::uint32_t> ssrcs;
+  const auto gets_packets = [&] {
+    ssrcs.clear();
+    const auto note = [&](const Batch& batch, Duration /*age*/) {
+      ssrcs.insert(rtp::load<4>(batch.bytes, 8));
+    };
+    while (device.receive(space, note) > 0) continue;
+    return !ssrcs.empty();
+  };
+  const auto pause_first = [&] {
+    receivers_[0]->signal(SIGSTOP);
+    std::this_thread::sleep_for(600ms);
+    gets_packets();
+  };
+  start(0);
+  start(1);
+  ASSERT_TRUE(eventually([&] { return move(0, address).status == 200; }));
+  ASSERT_TRUE(eventually(gets_packets)) << read_text_file(patch_.folder / "log");
+  const std::uint32_t firsts = *ssrcs.begin();
+
+  pause_first();
+  receivers_[0]->signal(SIGCONT);
+  ASSERT_TRUE(eventually(gets_packets)) << "an address that is still its own";
+
+  pause_first();
+  ASSERT_TRUE(eventually([&] { return move(1, address).status == 200; }));
+  // The new owner is slow to answer, as one in another hub is.
+  receivers_[1]->signal(SIGSTOP);
+  receivers_[0]->signal(SIGCONT);
+  std::this_thread::sleep_for(150ms);
+  receivers_[1]->signal(SIGCONT);
+  ASSERT_TRUE(eventually([&] { return sends_to(0, address) == false; }));
+  gets_packets();
+  EXPECT_FALSE(ssrcs.contains(firsts));
+}
+
 }  // namespace
 }  // namespace framelock::nmos
