@@ -45,6 +45,7 @@ struct TableChange {
 struct TableReach {
   FrameNumber frame = 0;  ///< Zero if it has not.
   std::optional<std::uint32_t> timestamp;
+  std::uint16_t sequence = 0;  ///< Of that timestamp's first packet.
 
   bool operator==(const TableReach&) const = default;
 };
@@ -58,6 +59,8 @@ struct TableReport {
   /// It takes its twin for gone, and may change tables unasked. So that twin must use none.
   bool decides_alone = false;
   bool reuses_timestamps = false;  ///< This edition has granted that, as in TableChange.
+  /// At a takeover it allows for news that took this long to reach the twin.
+  Duration news_delay{};
 
   bool operator==(const TableReport&) const = default;
 };

@@ -37,6 +37,7 @@ void AgreedTable::note_used(const Sighting& sighting, FrameNumber frame) {
     if (reach_.timestamp && !scale_.has_passed(sighting.timestamp, *reach_.timestamp))
       earlier_reach_ = reach_;
     reach_.timestamp = sighting.timestamp;
+    reach_.sequence = sighting.sequence;
   }
   reach_.frame = std::max(reach_.frame, frame);
   if (jump_back_ && sighting.waits_since.value_or(sighting.arrival) >= jump_back_->at) jump_back_.reset();

@@ -24,6 +24,7 @@ class AgreedTable {
 
   const FrameTable& table() const { return table_; }
   FrameNumber last_used() const { return reach_.frame; }
+  const TableReach& twins_reach() const { return twins_reach_; }
   ShowTime edition() const { return edition_; }
   const std::optional<TableChange>& change() const { return change_; }
   /// It changes whenever the twin must hear at once.

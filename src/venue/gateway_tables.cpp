@@ -59,6 +59,7 @@ Placement GatewayTables::place(Id flow, const Sighting& sighting, const std::opt
     stream.agreed.note_heard(sighting, TableFit::tie_of(sighting.timestamp, captured));
     if (stream.latest) stream.earlier_timestamp = stream.latest->timestamp;
     stream.latest = sighting;
+    if (stream.essence == Essence::kPicture && !standing_.is_alone) stream.takeover.note_heard(sighting);
     if (sighting.captured) stream.fit.note(sighting);
   } else if (!stream.latest || stream.agreed.may_have_aired(sighting)) {
     return {Fate::kUntimed};
@@ -199,16 +200,20 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
       sighting.timestamp == stream.earlier_timestamp && sighting.timestamp == stream.latest->timestamp;
   const bool may_have_aired = !standing_.is_alone && !stands_still && unused < segment.from &&
                               unused >= segment.from - 2 * scale_.same_clock_ticks();
-  if (!is_own(segment)) return {.fate = Fate::kTwins, .is_by_arrival = true};
+  if (!is_own(segment)) {
+    if (!stream.rights.has_own_packets) stream.takeover.leave_to_twin(now);
+    return {.fate = Fate::kTwins, .is_by_arrival = true};
+  }
+  Stream* root = &stream;
+  while (const Stream* const picture = picture_of(*root, now)) root = &streams_.at(picture->flow);
   const bool twin_may_send =
       stream.essence == Essence::kData
-          ? now < stream.twins_until
-          : !standing_.is_alone && now - std::max(standing_.heard, standing_.routers_said) > kArrivalLease;
+          ? now < stream.twins_until + root->takeover.behind_twin()
+          : stream.takeover.twin_may_have_sent(sighting, stream.agreed.twins_reach(), scale_.rate()) ||
+                (!standing_.is_alone && now > lease_.end());
   if (stream.agreed.change() || may_have_aired || twin_may_send ||
       (sighting.is_out_of_order && !sighting.reorders))
     return {Fate::kUntimed};
-  Stream* root = &stream;
-  while (const Stream* const picture = picture_of(*root, now)) root = &streams_.at(picture->flow);
 
   FrameNumber frame = sighting.frame;
   const auto is_close = [&](FrameNumber other) {

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "venue/agreed_table.h"
+#include "venue/arrival_takeover.h"
 #include "venue/table_fit.h"
 #include "venue/twin_standing.h"
 
@@ -18,6 +19,7 @@ struct TableRights {
   FrameNumber first = 0;  ///< Frames before this are left to the last lead.
   /// The twin hears the stream sooner, so a timestamp that has leapt ahead may seem to be on time here.
   bool hears_late = false;
+  bool has_own_packets = false;  ///< The twin has another SSRC, so it cannot have sent these.
 };
 
 /// Gives each packet its frame, and changes a table that no longer suits its stream. Streams on one clock get
@@ -33,9 +35,6 @@ class GatewayTables {
   /// A gateway says that it will decide alone for this long before it does. By then its twin has run out of
   /// news, or has heard that.
   static constexpr Duration kTimeToStop = 500ms;
-  /// A twin numbers pictures by arrival for only this long after it has heard from a router, so that the
-  /// other can soon take over. It outlasts three lost repeats of the news, or a stall of 120 ms.
-  static constexpr Duration kArrivalLease = 170ms;
   /// A table outlasts its stream by this much. A clock that is 100 ppm out drifts 6 ms in that time.
   static constexpr Duration kTableLife = 60s;
 
@@ -96,6 +95,7 @@ class GatewayTables {
     boost::circular_buffer<Numbered> by_arrival{64};
     /// Of data that was taken over with its picture. A twin that is cut off may send it until then.
     ShowTime twins_until;
+    ArrivalTakeover takeover;
     std::optional<std::uint32_t> last_lead;
   };
   /// A stream that is to get a segment, with that segment's lead.
@@ -140,6 +140,7 @@ class GatewayTables {
   ShowTime alone_since_;
   ShowTime twin_gone_since_;
   bool twin_decides_alone_ = false;
+  ArrivalLease lease_;
   std::uint32_t revision_ = 0;
   std::map<Id, Stream> streams_;
 };

@@ -128,7 +128,8 @@ bool GatewayTables::has_twins_lease_ended(const Stream& stream, ShowTime now) co
   const Duration round_trip = 2 * std::max(standing_.heard - standing_.routers_said, 0ns);
   return stream.essence == Essence::kPicture && asked.segment.is_by_arrival && last != nullptr &&
          last->is_by_arrival && standing_.is_gone &&
-         now - std::max(asked.asked, twin_gone_since_) > std::max(kArrivalLease, round_trip);
+         now - std::max(asked.asked, twin_gone_since_) > std::max(ArrivalLease::kLength, round_trip) &&
+         now > lease_.twins_end();
 }
 
 /// A twin that has not answered by now has stopped sending.
@@ -178,6 +179,7 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
   twin_decides_alone_ = !standing.is_gone && std::ranges::any_of(twins, [](const auto& each) {
     return each.second.table.decides_alone;
   });
+  lease_.hear(standing, twins, decides_alone_);
   std::map<Id, Changes> asked;
   for (auto& [flow, stream] : streams_) {
     const TwinReport* const report = lookup(twins, flow);
@@ -215,6 +217,7 @@ void GatewayTables::add_to(std::map<Id, TwinReport>& reports) const {
     report.table = stream.agreed.report();
     report.table.follows = stream.picture;
     report.table.decides_alone = decides_alone_;
+    report.table.news_delay = lease_.news_delay();
   }
 }
 

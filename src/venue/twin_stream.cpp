@@ -147,7 +147,8 @@ TableRights TwinStream::rights() const {
   return {.may_ask = run_.leads || (essence_ == Essence::kData && has_same_packets()),
           .may_start = standing_.is_first || (standing_.is_gone && has_own_packets),
           .first = run_.leads && !has_same_packets() ? run_.term.from : 0,
-          .hears_late = run_.is_late && twins_};
+          .hears_late = run_.is_late && twins_,
+          .has_own_packets = has_own_packets};
 }
 
 Placement TwinStream::place(const Sighting& sighting) {

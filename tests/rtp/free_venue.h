@@ -27,6 +27,7 @@ class FreeVenue {
     std::array<double, 3> loss{};  ///< By kind.
     Duration data_late{};
     bool is_cut_off = false;
+    Duration news_late{};  ///< On top of `news_delay`.
   };
   struct Shot {
     ShowTime captured;  ///< As far as any gateway could know.
@@ -198,11 +199,11 @@ class FreeVenue {
       }
     }
     auto& twins = statuses_.at(1 - index);
-    const auto after = twins.upper_bound(now - news_delay);
+    const auto after = twins.upper_bound(now - news_delay - ways.at(index).news_late);
     if (after == twins.begin() || now < gateway->started + news_delay) return;
     twins.erase(twins.begin(), std::prev(after));
     const SourceStatus& status = twins.begin()->second;
-    const TwinStanding standing{.routers_said = now - news_delay / 2,
+    const TwinStanding standing{.routers_said = now - news_delay / 2 - ways.at(index).news_late,
                                 .twin_said = status.said,
                                 .is_gone = now - reached_at_.at(1 - index) > 100ms + news_delay,
                                 .heard = now};

@@ -152,6 +152,42 @@ TEST(Table, AirsNothingTwiceIfATwinThatNumbersByArrivalIsCutOff) {
   }
 }
 
+/// The first twin numbers a camera by arrival, since its timestamps gain half a period with each picture.
+class TableTakeover : public testing::Test {
+ protected:
+  void run_for(Duration span) {
+    for (; span > 0s; span -= 10ms) {
+      venue.jump(5ms);
+      venue.run_for(10ms);
+    }
+  }
+  void TearDown() override {
+    run_for(3s);
+    EXPECT_TRUE(venue.frames[FreeVenue::kFill].contains(std::ssize(venue.shots) - 50));
+    for (const auto& sent : venue.frames)
+      EXPECT_EQ(std::ranges::count_if(sent, [](const auto& each) { return each.second.size() > 1; }), 0);
+  }
+
+  FreeVenue venue{{}, 2, 1};
+};
+
+TEST_F(TableTakeover, AirsNothingTwiceIfTheTakerHearsTheCameraFarLater) {
+  run_for(3s);
+  venue.ways[1].late = 700ms;
+  run_for(3s);
+  venue.ways[0].is_cut_off = true;
+}
+
+TEST_F(TableTakeover, AirsNothingTwiceIfOldNewsReachesTheTwinThatWasCutOff) {
+  venue.ways[1].late = 20ms;
+  run_for(5s);
+  venue.ways[0].is_cut_off = true;
+  run_for(600ms);
+  venue.ways[0] = {.news_late = 600ms};
+  run_for(100ms);
+  venue.ways[0] = {};
+}
+
 TEST(Table, AirsNothingTwiceBehindABacklog) {
   FreeVenue venue({}, 2, 5);
   venue.late = 600ms;

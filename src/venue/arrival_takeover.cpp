@@ -1,0 +1,49 @@
+#include "venue/arrival_takeover.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "show/show.h"
+
+namespace framelock {
+
+void ArrivalLease::hear(const TwinStanding& standing, const std::map<Id, TwinReport>& twins,
+                        bool decides_alone) {
+  const ShowTime said = standing.routers_said;
+  const ShowTime now = std::max(standing.heard, said);
+  std::erase_if(promised_, [&](const auto& each) {
+    return std::chrono::abs(now - each.first) > TwinStanding::kWordLife;
+  });
+  promised_.emplace(now, std::exchange(news_delay_, std::min(now - said, TwinStanding::kNewsLife)));
+
+  // Every table of one report has the same figure, and a sound has no table.
+  if (!twins.empty()) twins_news_delay_ = 0s;
+  for (const auto& [flow, report] : twins)
+    twins_news_delay_ = std::max(twins_news_delay_, report.table.news_delay);
+  if (decides_alone) twins_news_delay_ = TwinStanding::kNewsLife;
+  end_ = said + std::min(news_delay_, twins_news_delay_) + kLength;
+
+  // Routers say nothing to a twin that is gone.
+  if (std::exchange(is_twin_gone_, standing.is_gone) || !standing.is_gone) return;
+  const auto longest = std::ranges::max_element(promised_, {}, [](const auto& each) { return each.second; });
+  twins_end_ = said + longest->second + kLength;
+}
+
+void ArrivalTakeover::leave_to_twin(ShowTime now) {
+  left_at_ = now;
+  twins_last_frame_.reset();
+}
+
+bool ArrivalTakeover::twin_may_have_sent(const Sighting& picture, const TableReach& twins, Rate rate) {
+  if (!twins.timestamp || picture.arrival > left_at_ + kMaxDelay) return false;
+  twins_last_frame_ = twins_last_frame_.value_or(picture.frame);
+  const auto reported = std::ranges::find(heard_, std::pair(*twins.timestamp, twins.sequence));
+  behind_twin_ = kMaxDelay;
+  if (reported == heard_.end()) return true;  // It was lost here, or has yet to come.
+  const FrameNumber frame_at_twin = twins.frame + (reported - heard_.begin());
+  behind_twin_ =
+      rate.period() * std::clamp<FrameNumber>(picture.frame - frame_at_twin, 0, rate.frames_in(kMaxDelay));
+  return frame_at_twin <= *twins_last_frame_;
+}
+
+}  // namespace framelock
