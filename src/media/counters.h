@@ -21,12 +21,13 @@ enum class Count : std::uint8_t {
   kFramesRefused,    ///< Frames that came from a camera twice, or too large.
   kFramesWithdrawn,  ///< Frames that were sent ahead on a lease, and then changed by a cut.
   kFramesShed,       ///< Frames for which a receiver had no room.
+  kFramesDisputed,   ///< Frames that were not played, because two routers named different sources.
 };
 
-inline constexpr std::array<std::string_view, 13> kCountNames{
+inline constexpr std::array<std::string_view, 14> kCountNames{
     "packets_sent",          "packets_resent",    "packets_merged", "packets_surplus", "packets_untimely",
     "packets_other_version", "packets_malformed", "packets_forged", "frames_merged",   "frames_too_late",
-    "frames_refused",        "frames_withdrawn",  "frames_shed"};
+    "frames_refused",        "frames_withdrawn",  "frames_shed",    "frames_disputed"};
 
 /// One worker's counts. Only it adds to them, so no addition needs a lock, and any thread may read.
 class Counters {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <bit>
+#include <cstddef>
 #include <cstring>
 
 #include "show/show.h"
@@ -19,6 +20,9 @@ struct LayerEntry {
 struct LayerList {
   std::array<LayerEntry, kMaxLayers> layers{};
   std::uint32_t settings = 0;
+  // These are no part of the content.
+  std::uint32_t salt = 0;
+  std::uint32_t sources = 0;
 };
 
 LayerList list_of(const Grain& joined) {
@@ -93,18 +97,20 @@ std::uint32_t content_of(const Grain& joined) {
   const auto layers =
       std::ranges::count_if(list.layers, [](const LayerEntry& layer) { return layer.bytes > 0; });
   const auto rank = static_cast<std::uint32_t>(2 * layers + (is_partial_data(list.layers[0].bytes) ? 0 : 1));
-  return rank << (32 - kRankBits) | XXH32(&list, sizeof list, 0) >> kRankBits | 1U;
+  return rank << (32 - kRankBits) | XXH32(&list, offsetof(LayerList, salt), 0) >> kRankBits | 1U;
 }
 
 std::uint32_t settings_named_by(const Grain& joined) { return list_of(joined).settings; }
+std::uint32_t salt_named_by(const Grain& joined) { return list_of(joined).salt; }
+std::uint32_t sources_named_by(const Grain& joined) { return list_of(joined).sources; }
 
 GrainPtr preferred(GrainPtr one, GrainPtr other) {
   return !one || (other && content_of(*other) > content_of(*one)) ? std::move(other) : std::move(one);
 }
 
 GrainPtr join_layers(const std::vector<GrainPtr>& layers, std::uint32_t salt, bool leased, bool varies,
-                     std::uint32_t settings) {
-  LayerList list{.settings = settings};
+                     std::uint32_t settings, std::uint32_t sources) {
+  LayerList list{.settings = settings, .salt = salt, .sources = sources};
   for (std::size_t i = 0; i < layers.size(); ++i)
     list.layers.at(i) = {static_cast<std::uint32_t>(layers[i]->bytes), layers[i]->version};
   Grain joined{.symbol_bytes = layers.front()->symbol_bytes,

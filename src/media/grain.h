@@ -39,10 +39,13 @@ GrainPtr make_grain(const std::shared_ptr<SymbolPool>& pool, std::uint32_t versi
 
 /// An output frame: a symbol that lists the layers' sizes and holds those that fit beside the list, then the
 /// others' own symbols, uncopied. Every replica makes the same bytes and the same version from the same
-/// layers. `settings` are those by which it is to be sent on (show/packet_settings.h).
+/// layers. `settings` are those by which it is to be sent on (show/packet_settings.h). `sources` is a hash of
+/// the flows that the schedule has it made from.
 GrainPtr join_layers(const std::vector<GrainPtr>& layers, std::uint32_t salt, bool leased = false,
-                     bool varies = false, std::uint32_t settings = 0);
+                     bool varies = false, std::uint32_t settings = 0, std::uint32_t sources = 0);
 std::uint32_t settings_named_by(const Grain& joined);
+std::uint32_t salt_named_by(const Grain& joined);
+std::uint32_t sources_named_by(const Grain& joined);
 /// Names the sources of an output's frame, and those of the frame before, from which its sound may fade.
 std::uint32_t salt_of(std::span<const Id> sources, std::span<const Id> before);
 /// Whether a joined frame was sent ahead of its tick, so that only a lease can say if it may be played.

@@ -11,7 +11,7 @@ namespace framelock {
 struct Receipt {
   Id flow{};
   FrameNumber frame = 0;
-  /// Of a copy that was sent ahead, and so stands only while the schedule gives it this `salt_of`.
+  /// It stands only while the standby's own schedule gives the frame this `salt_of`.
   std::optional<std::uint32_t> salt;
 };
 

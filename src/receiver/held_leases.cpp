@@ -38,4 +38,10 @@ std::optional<std::uint32_t> HeldLeases::play(Id production, Id output, FrameNum
   return expected_salt(*holder, output, frame);
 }
 
+bool HeldLeases::is_disputed(Id production, Id output, FrameNumber frame) const {
+  const std::scoped_lock lock(mutex_);
+  const LeaseHolder* holder = lookup(holders_, production);
+  return holder != nullptr && holder->is_disputed(output, frame);
+}
+
 }  // namespace framelock

@@ -17,6 +17,7 @@ class HeldLeases {
 
   std::optional<std::uint32_t> expected(Id production, Id output, FrameNumber frame) const;
   std::optional<std::uint32_t> play(Id production, Id output, FrameNumber frame);
+  bool is_disputed(Id production, Id output, FrameNumber frame) const;
 
  private:
   mutable std::mutex mutex_;

@@ -1,6 +1,16 @@
 #include "receiver/output_merger.h"
 
+#include <boost/container/static_vector.hpp>
+
 namespace framelock {
+namespace {
+
+GrainPtr whole_copy(Merger& merger, Id flow, FrameNumber frame) {
+  FrameSlot* slot = merger.find(flow, frame);
+  return slot != nullptr && !slot->closed && merger.rebuild(*slot) ? slot->grain() : nullptr;
+}
+
+}  // namespace
 
 FrameSlot* OutputMerger::take(MonoTime now, const Packet& packet, FrameWindow window) {
   const PacketHeader& header = packet.header;
@@ -30,8 +40,7 @@ bool OutputMerger::has_all(const Output& output, Id flow, FrameNumber frame, boo
 }
 
 OutputMerger::Whole OutputMerger::whole(const Output& output, Id flow, FrameNumber frame) {
-  FrameSlot* slot = committed_.find(flow, frame);
-  if (slot != nullptr && !slot->closed && committed_.rebuild(*slot)) return {slot->grain()};
+  if (const GrainPtr copy = whole_copy(committed_, flow, frame)) return {copy, salt_named_by(*copy)};
   if (leased_.newest(flow, frame) == nullptr) return {};
   const std::optional<std::uint32_t> salt = leases_.expected(output.production, output.id, frame);
   return {salt ? leased_.find(flow, frame, salt, true) : nullptr, salt};
@@ -43,12 +52,25 @@ Nack OutputMerger::nack(Id output, FrameNumber frame) {
   return newest->nack(output, frame);
 }
 
+bool OutputMerger::is_disputed(const Output& output, Id flow, FrameNumber frame) {
+  boost::container::static_vector<GrainPtr, 2 + LeasedCopies::kMostVersions> copies;
+  const auto contradicts_earlier = [&](Merger& merger) {
+    const GrainPtr copy = whole_copy(merger, flow, frame);
+    if (!copy) return false;
+    copies.push_back(copy);
+    return std::ranges::any_of(copies, [&](const GrainPtr& other) {
+      const bool may_be_withdrawn = is_leased(copy->version) && salt_named_by(*copy) != salt_named_by(*other);
+      return !may_be_withdrawn && sources_named_by(*copy) != sources_named_by(*other);
+    });
+  };
+  return contradicts_earlier(committed_) || contradicts_earlier(rivals_) ||
+         std::ranges::any_of(leased_.mergers(), contradicts_earlier) ||
+         leases_.is_disputed(output.production, output.id, frame);
+}
+
 GrainPtr OutputMerger::play(const Output& output, Id flow, FrameNumber frame) {
-  GrainPtr found;
-  for (Merger* merger : {&committed_, &rivals_}) {
-    FrameSlot* slot = merger->find(flow, frame);
-    if (slot != nullptr && !slot->closed && merger->rebuild(*slot)) found = preferred(found, slot->grain());
-  }
+  if (is_disputed(output, flow, frame)) return nullptr;
+  GrainPtr found = preferred(whole_copy(committed_, flow, frame), whole_copy(rivals_, flow, frame));
   if ((found && !may_vary(found->version)) || leased_.newest(flow, frame) == nullptr) return found;
   const std::optional<std::uint32_t> salt = leases_.play(output.production, output.id, frame);
   return preferred(found, salt ? leased_.find(flow, frame, salt, true) : nullptr);

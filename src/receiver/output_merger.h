@@ -26,10 +26,12 @@ class OutputMerger {
   bool has_all(const Output& output, Id flow, FrameNumber frame, bool may_decode);
   struct Whole {
     GrainPtr copy;                      ///< Null if there is none that could be played as things stand.
-    std::optional<std::uint32_t> salt;  ///< If it was sent ahead.
+    std::optional<std::uint32_t> salt;  ///< As in a Receipt.
   };
   Whole whole(const Output& output, Id flow, FrameNumber frame);
   Nack nack(Id output, FrameNumber frame);
+  /// Whether two routers have named different sources for it. One is wrong, and nothing here says which.
+  bool is_disputed(const Output& output, Id flow, FrameNumber frame);
   /// The whole picture that may be handed on, or null. A leased one counts as played from now on.
   GrainPtr play(const Output& output, Id flow, FrameNumber frame);
 

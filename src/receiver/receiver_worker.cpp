@@ -301,8 +301,11 @@ void ReceiverWorker::hand_on(ShowTime now, Feed& feed) {
     feed.last_layers = std::move(layers);
     feed.last_packets.reset();
   }
-  if (!picture && feed.flow.essence == Essence::kPicture && merger_.has_any(output, feed.next))
+  if (!picture && merger_.is_disputed(*feed.output, output, feed.next)) {
+    kit_.counters.add(Count::kFramesDisputed);
+  } else if (!picture && feed.flow.essence == Essence::kPicture && merger_.has_any(output, feed.next)) {
     load_.on_broken_frame(output, feed.next);
+  }
   PlayoutOutcome outcome{.output = output, .frame = feed.next};
   const TwinAgreement::Settings settings = choose_settings(feed, verdict == kPicture ? picture : nullptr);
   const bool is_known = verdict != kUnknown &&

@@ -20,15 +20,17 @@ bool TwinAgreement::Heard::is_alone() const {
 
 bool TwinAgreement::Heard::allows(Copy copy) const {
   if (promised && promised != copy.content) return false;
+  // Two encoders under one SSRC make two copies that each pass for the only one.
+  if (twin && twin->holds != 0 && twin->holds != copy.content) return false;
   // Of two that differ, the greater is played.
   return !copy.may_vary || is_alone() || word().value_or(ReplicaWord{}).content == copy.content ||
          (twin && twin->promise && twin->promise <= copy.content);
 }
 
 void TwinAgreement::hear_twin(const TwinNote& note) {
-  // A frame's two notes may pass each other, and differ only in the promise.
+  // A frame's two notes may pass each other, and differ only in what is promised or held.
   std::optional<TwinNote>& known = heard_[note.frame].twin;
-  if (!known || !known->promise) known = note;
+  if (!known || (!known->promise && known->holds == 0)) known = note;
 }
 
 void TwinAgreement::hear_replica(std::size_t replica, const ReplicaWord& word) {
@@ -42,13 +44,17 @@ TwinNote TwinAgreement::note(FrameNumber frame) const {
           memory_.last_picture,
           memory_.follows_on_at == frame,
           memory_.count,
-          heard != nullptr ? heard->promised_settings : 0};
+          heard != nullptr ? heard->promised_settings : 0,
+          heard != nullptr ? heard->held : 0};
 }
 
 bool TwinAgreement::promise(FrameNumber frame, Copy copy, Settings settings) {
   Heard& heard = heard_[frame];
   // Even if the other's promise has come, it needs this one's in return.
-  if (heard.is_alone() || (copy.content != 0 && !copy.may_vary && settings.are_named)) return false;
+  if (heard.is_alone() || (copy.content != 0 && !copy.may_vary && settings.are_named)) {
+    heard.held = copy.content;
+    return false;
+  }
   heard.promised = copy.content;
   heard.promised_settings = settings.hash;
   return true;

@@ -29,6 +29,7 @@ struct TwinNote {
   bool follows_on = false;       ///< It knows what the pair played just before.
   TwinCount count;
   std::uint32_t settings = 0;  ///< With a promise: it will send the frame by these, or not at all.
+  std::uint32_t holds = 0;     ///< Without one: the content that it is about to play, if it has said.
 
   auto operator<=>(const TwinNote&) const = default;
 };
@@ -70,10 +71,11 @@ class TwinAgreement {
   void hear_twin(const TwinNote& note);
   void hear_replica(std::size_t replica, const ReplicaWord& word);
 
-  /// Send it after each frame, and after each promise.
+  /// Send it after each frame.
   TwinNote note(FrameNumber frame) const;
-  /// Call it once, while a note can still arrive. Unless it can do without the other's word, it promises to
-  /// play nothing but this copy, by these settings, and returns true.
+  /// Call it once, while a note can still arrive, and send one. Unless it can do without the other's word, it
+  /// promises to play nothing but this copy, by these settings, and returns true. Otherwise it only says what
+  /// it holds.
   bool promise(FrameNumber frame, Copy copy, Settings settings = {0, true});
   /// Call it once, at the frame's playout.
   Verdict decide(FrameNumber frame, Copy copy);
@@ -97,6 +99,7 @@ class TwinAgreement {
     std::array<std::optional<ReplicaWord>, 2> replicas;
     std::optional<std::uint32_t> promised;  ///< By this twin.
     std::uint32_t promised_settings = 0;
+    std::uint32_t held = 0;  ///< By this twin, as in TwinNote::holds.
 
     /// The two replicas' words as one, if both have come.
     std::optional<ReplicaWord> word() const;

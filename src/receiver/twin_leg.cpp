@@ -68,9 +68,9 @@ void TwinLeg::announce(ShowTime now, FrameNumber frame) {
 void TwinLeg::warn(ShowTime now, FrameNumber frame, const GrainPtr& picture,
                    TwinAgreement::Settings settings) {
   warned_ = frame;
-  const bool has_promised = agreement_.promise(frame, copy_of(picture), settings);
-  promised_ = has_promised ? picture : nullptr;
-  if (has_promised) announce(now, frame);
+  agreement_.promise(frame, copy_of(picture), settings);
+  promised_ = picture;
+  announce(now, frame);
 }
 
 GrainPtr TwinLeg::promised_or(FrameNumber frame, GrainPtr picture) {

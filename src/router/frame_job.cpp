@@ -85,14 +85,18 @@ Layers FrameJob::gather(const Show& show, const WorkerKit& kit, RouterShared& sh
         .frame_of(kit.pool, show.rate, show.outputs.at(config.output), source, frame);
   };
   const Recipe recipe = recipe_of(show, flow, cut, before);
+  const std::uint32_t sources = salt_of(recipe.flows, {});
   if (!recipe.picks.empty() || !recipe.outgoing_picks.empty()) {
-    return gather_shuffled(recipe, knows_before, kit.pool, grain_of);
+    Layers shuffled = gather_shuffled(recipe, knows_before, kit.pool, grain_of);
+    shuffled.sources = sources;
+    return shuffled;
   }
   // Each router reads stills from its own disk, and may or may not have the sound to fade from. One that has
   // it makes the preferred copy, which a twin may play without a word.
-  Layers layers{.may_vary =
-                    (config.essence == Essence::kSound && !knows_before) ||
-                    std::ranges::any_of(recipe.flows, [&](Id id) { return settings.stills.contains(id); })};
+  Layers layers{
+      .sources = sources,
+      .may_vary = (config.essence == Essence::kSound && !knows_before) ||
+                  std::ranges::any_of(recipe.flows, [&](Id id) { return settings.stills.contains(id); })};
   for (const Id source : recipe.flows) {
     if (!layers.grains.emplace_back(grain_of(source))) layers.missing = source;
   }

@@ -14,6 +14,7 @@ struct Layers {
   std::optional<Id> missing;     ///< The source of one of those.
   bool lacks_outgoing = false;   ///< All is here but the sound to fade from.
   std::uint32_t settings = 0;    ///< As in show/packet_settings.h.
+  std::uint32_t sources = 0;     ///< As in `join_layers`.
   bool may_vary = false;         ///< The other replica may rightly have other grains.
   bool lacks_channels = false;   ///< Some of a shuffle's sounds are here, but not all.
   bool lacks_own_sound = false;  ///< The one that stands on the level is not, so its fallback may act.

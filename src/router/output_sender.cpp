@@ -211,8 +211,8 @@ OutputSender::Lacking OutputSender::find_lacking(ShowTime now, const FrameJob& j
 
 void OutputSender::join_and_send(ShowTime now, const FrameJob& job, const Layers& layers,
                                  const std::vector<const Route*>& routes, Progress& progress) {
-  const GrainPtr picture =
-      join_layers(layers.grains, job.salt(), job.is_ahead(), layers.may_vary, layers.settings);
+  const GrainPtr picture = join_layers(layers.grains, job.salt(), job.is_ahead(), layers.may_vary,
+                                       layers.settings, layers.sources);
   progress.witness.on_picture(job.frame, content_of(*picture), layers.may_vary);
   // After a cut several frames are ready at once, and they must not leave in one burst.
   const ShowTime start = std::max(now, progress.busy_until);

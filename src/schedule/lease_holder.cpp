@@ -5,10 +5,27 @@
 #include "show/show.h"
 
 namespace framelock {
+namespace {
+
+const Sources* shown_at(const std::map<FrameNumber, Sources>& cuts, FrameNumber frame) {
+  const auto after = cuts.upper_bound(frame);
+  return after == cuts.begin() ? nullptr : &std::prev(after)->second;
+}
+
+}  // namespace
+
+void LeaseHolder::Output::compare(const Shown& told) {
+  for (FrameNumber frame = terms.tick; frame <= terms.tick + std::min(terms.reach, kFurthestHold); ++frame) {
+    const Sources* const held = shown_at(cuts, frame);
+    const Sources* const other = shown_at(told, frame);
+    if (held != nullptr && other != nullptr && *held != *other) disputed.insert(frame);
+  }
+}
 
 /// What an older lease said up to its tick is final. It is kept, since a router whose file has a shorter
 /// window than this receiver's does not look back far enough.
 void LeaseHolder::Output::renew(const Terms& newer, const Shown& told) {
+  if (newer.tick == terms.tick) compare(told);
   if (newer.tick <= terms.tick || told.empty()) return;
   const FrameNumber first = told.begin()->first;
   cuts.erase(first <= terms.tick + 1 ? cuts.lower_bound(first) : cuts.begin(), cuts.end());
@@ -26,6 +43,7 @@ void LeaseHolder::Output::forget_before(FrameNumber tick) {
     cuts.clear();
   }
   holds.erase(holds.begin(), holds.upper_bound(terms.tick));
+  disputed.erase(disputed.begin(), disputed.lower_bound(tick));
 }
 
 void LeaseHolder::hear(const Lease& lease) {
@@ -53,8 +71,12 @@ Hold LeaseHolder::promise(Hold hold) {
 const Sources* LeaseHolder::expected(Id output, FrameNumber frame) const {
   const Output* known = lookup(outputs_, output);
   if (known == nullptr || frame > known->terms.tick + known->terms.reach) return nullptr;
-  const auto after = known->cuts.upper_bound(frame);
-  return after == known->cuts.begin() ? nullptr : &std::prev(after)->second;
+  return shown_at(known->cuts, frame);
+}
+
+bool LeaseHolder::is_disputed(Id output, FrameNumber frame) const {
+  const Output* known = lookup(outputs_, output);
+  return known != nullptr && known->disputed.contains(frame);
 }
 
 const Sources* LeaseHolder::play(Id output, FrameNumber frame) {

@@ -25,6 +25,8 @@ class LeaseHolder {
   const Sources* expected(Id output, FrameNumber frame) const;
   /// The sources of which a copy of this frame may be played, or null. It counts as played from now on.
   const Sources* play(Id output, FrameNumber frame);
+  /// Whether two leases of one tick have had the output show different sources in that frame.
+  bool is_disputed(Id output, FrameNumber frame) const;
 
  private:
   /// As in Lease.
@@ -40,7 +42,10 @@ class LeaseHolder {
     // What the holder has said and done past that lease's tick.
     std::set<FrameNumber> holds;
     FrameNumber last_played = 0;
+    std::set<FrameNumber> disputed;
 
+    /// With another router's lease of the same tick.
+    void compare(const Shown& told);
     void renew(const Terms& newer, const Shown& told);
     void forget_before(FrameNumber tick);
   };

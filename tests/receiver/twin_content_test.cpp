@@ -7,6 +7,7 @@
 #include "link/rig.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
+#include "schedule/lease_holder.h"
 #include "sim/show/founding.h"
 #include "sim/show/play.h"
 #include "venue/venue.h"
@@ -255,9 +256,9 @@ TEST(TwinContent, OfTwoSlatesThatDifferNeitherIsSent) {
   EXPECT_EQ(after_a_restart(pair, {7, 8}).gaps, 50);
 }
 
-/// Each replica hears one twin gateway, and each twin receiver one replica. The second gateway loses a packet
-/// of each frame.
-TEST(TwinContent, PartialDataIsNotPlayedBesideTheWhole) {
+/// Each replica hears one twin gateway, and each twin receiver one replica. Each frame has 40 bytes at
+/// the first gateway, and that many at the second.
+Pair::Merged with_two_versions_of_data(std::size_t seconds_bytes) {
   Pair pair(R"(
     name = "twins"
     video = { mbps = 1 }
@@ -293,11 +294,54 @@ TEST(TwinContent, PartialDataIsNotPlayedBesideTheWhole) {
     pair.world.at(pair.show->rate.capture(frame), [&, frame] {
       const auto shade = static_cast<std::uint8_t>(frame);
       dynamic_cast<Venue&>(*pair.machine("v1/g1").node()).deliver(data, frame, Buffer(40, shade));
-      dynamic_cast<Venue&>(*pair.machine("v1/g2").node()).deliver(data, frame, Buffer(24 + 1, shade));
+      dynamic_cast<Venue&>(*pair.machine("v1/g2").node()).deliver(data, frame, Buffer(seconds_bytes, shade));
     });
   }
   pair.world.run_for(1s);
-  EXPECT_EQ(pair.watch(Essence::kData, 2s).fresh, 100);
+  return pair.watch(Essence::kData, 2s);
+}
+
+TEST(TwinContent, PartialDataIsNotPlayedBesideTheWhole) {
+  EXPECT_EQ(with_two_versions_of_data(24 + 1).fresh, 100);
+}
+
+TEST(TwinContent, OfTwoVersionsThatEachPassForTheOnlyOneNeitherIsSent) {
+  EXPECT_EQ(with_two_versions_of_data(24).gaps, 100);
+}
+
+TEST(TwoReplicas, AFrameThatTheyMakeFromDifferentSourcesIsNotPlayed) {
+  // Both replicas send every frame of a sound as small as this.
+  constexpr std::string_view kMono = R"(sound.format = "L16/48000/1")";
+  const std::string text = show_text(fmt::format(R"({0} }}, {{ name = "cam2", {0})", kMono), kMono, false);
+  for (const auto& [replica, has_leases] : {std::pair(0, true), {1, true}, {0, false}, {1, false}}) {
+    SCOPED_TRACE(has_leases);
+    Pair pair(has_leases ? text : replaced(text, "[[production]]", "[[production]]\nslack_ms = 20"));
+    ASSERT_EQ(pair.watch(Essence::kSound, 1s).fresh, 50);
+    // As if by bad memory, one router has another camera's sound for the one on air.
+    const auto spoiled = std::make_shared<Show>(*pair.show);
+    std::swap(spoiled->cameras.at(id_of("v1/cam1")).sound, spoiled->cameras.at(id_of("v1/cam2")).sound);
+    const Id router = spoiled->outputs.at(id_of("world/out1")).replicas.at(replica);
+    pair.world.machine(router).start<Router>(spoiled, pair.disks.emplace_back(pair.world, 1));
+    pair.world.run_for(5s);
+    EXPECT_EQ(pair.watch(Essence::kSound, 1s).repeats, 50) << replica;
+  }
+}
+
+TEST(TwoReplicas, AFrameOnWhichTheirLeasesDifferIsDisputedWhicheverComesNext) {
+  constexpr Id kOut{1};
+  LeaseHolder holder(1);
+  const auto hear = [&](FrameNumber tick, Id camera) {
+    Lease lease{.tick = tick, .reach = 4};
+    lease.cuts[kOut] = {{90, {Id{10}}}, {102, {camera}}};
+    holder.hear(lease);
+  };
+  hear(100, Id{20});
+  hear(100, Id{20});
+  EXPECT_FALSE(holder.is_disputed(kOut, 102));
+  hear(100, Id{21});
+  hear(101, Id{20});
+  for (FrameNumber frame = 100; frame <= 105; ++frame)
+    EXPECT_EQ(holder.is_disputed(kOut, frame), frame >= 102 && frame <= 104) << frame;
 }
 
 TEST(TwinContent, OneThatIsGainedInABreakSendsNoBlackBesideTheOthersRepeats) {

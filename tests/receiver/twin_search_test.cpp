@@ -64,7 +64,8 @@ struct NewRules::Running {
     for (const std::size_t replica : {0, 1}) hear_replica(replica, {frame - 1, 0, 0, true});
   }
   std::optional<Note> warn(FrameNumber frame, Copy copy) {
-    return agreement.promise(frame, copy) ? std::optional(agreement.note(frame)) : std::nullopt;
+    agreement.promise(frame, copy);
+    return agreement.note(frame);
   }
   std::optional<Sent> play(FrameNumber frame, Copy copy) {
     using enum TwinAgreement::Verdict;
