@@ -10,5 +10,5 @@
 
 ## What is left
 
-Such a router can still air a wrong cut until the checksums meet, and two that differ are settled by a restarted third that copies either. Neither was mended.
+Such a router still sends a wrong cut until the checksums meet, but [receivers do not play it](wrong-answers.md#a-router-that-differs) once another router contradicts it. Two that differ are settled by a restarted third that copies either.
 Holding each cut for a peer's checksum would add a hop to every lead. A third that refused to join would turn an even chance of a wrong camera into a certain blackout, since two states cannot say which of them is right.

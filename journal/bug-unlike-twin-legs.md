@@ -1,6 +1,6 @@
 # Twin receivers can send unlike legs
 
-**Open.** The case `unlike_twin_legs` shows it. The half about settings is [mended](settings-by-frame.md).
+**[Mended](wrong-answers.md#two-encoders-under-one-ssrc)** while either twin hears the other. The case `unlike_twin_legs` showed it. The half about settings is [mended](settings-by-frame.md).
 
 **Cause.** [The proof](twin-receivers-proof.md) assumes that a camera's frame is the same at both replicas, and that both twins have the same settings.
 
@@ -13,4 +13,4 @@
 | `Slack.CarriesTwinsThroughAStopOfTheLanAtACutInSound` | passes | 93 repeats |
 
 A dark output is worse, so it was not kept. A twin that hears one replica alone cannot tell whether the other replica and twin are dead, or play another version. So no rule
-has both likeness and pictures there. Twins that do hear each other could compare each frame and their settings, but their notes have no field for the settings. That has not been tried.
+has both likeness and pictures there. Twins that do hear each other now compare each frame.

@@ -25,4 +25,4 @@ The last row is `25ab5d7b` again, with its two faults mended:
 
 **Tests.** `NmosSender.OfTwoReceivers*` and the three after it, `TwinsInTurn.NorIfTheOtherRestarts*`, and `LiveNmosNeighbours.*`, whose receivers are now in two hubs.
 
-**Cost.** A receiver that has connections asks each other receiver twice a second. A paused one that wakes sends beside the owner until its next look.
+**Cost.** A receiver that has connections asks each other receiver twice a second. A paused one that wakes [is silent until it has asked](wrong-answers.md#an-address-after-a-pause).

@@ -107,8 +107,7 @@ The release allowed 200 ms. On the same seeds, this alone took lost pictures fro
 
 ## What is left
 
-- The lease on pictures that are numbered by arrival runs from when news is heard. One can still air twice at a takeover if the last news was held up on its way to one twin alone, or the taker hears the camera later than the takeover lasts.
-  That is by reasoning, and no seed has shown it.
+- A takeover by arrival allows for [late news and a late camera](wrong-answers.md#a-twin-that-hears-late), but not for a way that shortens unseen.
 - Every batch of new seeds has found something, so there are likely to be more at about one in 10,000. There is no proof.
 - Two encoders under one SSRC still give [two versions](wrong-answers.md#two-versions-of-a-frame) until their checksums have been compared.
 - The show file cannot say that two cameras share a clock. They are found by their address and timestamps.

@@ -83,7 +83,6 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | [A skipped frame](bug-drills-stall-each-other.md) after a router's restart, in `LiveDrill.BadRouters` | 12 live runs were clean |
 | A frame of sound is silent in `LiveSlow/LiveLipSync`, at 12 frames a second, just after a router's kill and a cut | It failed 3 of 11 live runs, all within a frame of one place, so load is not the cause. In one, the receiver counted a frame of sound as incomplete |
 | [One frame that neither twin receiver sent](independent-check.md#records-of-the-testers-own), as two routers came back from a power cut | Not tried |
-| [A desk said `absent`](independent-check.md#records-of-the-testers-own) of an output whose hub was cut off, and was airing its fallback still | Not tried |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
 | Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
 | A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [passed](failing-seeds.md#sweeps-for-300), with no mend. At `5adae3b4` seed 26 fails: one of the eight pictures that try the standby never came |
