@@ -53,3 +53,14 @@ These rules were tested on planted records, and not on a slow disk.
 - `LiveIndependent` keeps its own watch, since it shares no code with the product.
 - `lost-hubs.toml` fails 3 of the simulator's seeds 2 to 9. Each has a press within 0.1 s before the power cut, whose answer is then late or `unknown`,
   and the judge counts that. Its own seed passes.
+
+## What was taken back
+
+A [review](tests-that-were-replaced.md) found all this weaker than the release, and than the drills' own words: a stall excuses frames, "and nothing else".
+
+- Cuts and answers are judged by their plain times again, and the disk's probe is gone. A failure only names the stalls beside it.
+- The four tests never pass on an excuse. The first option above was wrong only in skipping for any stall. A run is now skipped only if a frame was lacking at a stall, and nothing else failed.
+- Real-time priority does not keep load from delaying the watch: the kernel throttles real-time work, and some of its own cannot be interrupted. But then the
+  thread is woken on time and waits on the run queue, while a host's stall delays the timer itself. So that wait, from `schedstat`, comes off. Without real-time priority nothing is excused.
+
+A host that slows the whole virtual machine because of its load still looks like a stall. A guest cannot tell those apart.

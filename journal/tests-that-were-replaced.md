@@ -118,7 +118,8 @@ and kill whichever sends. The second hears the camera 4 ms later, so it puts eac
 | 2 | The limit is 0.5 s again. Pictures wait 170 ms for a lease to end, and only cues wait longer |
 | 12 | The early case is back, and had been a real loss. It now holds up to 45 ms early, where the release allowed 200 |
 | 7, 11, 13, 17 | Restored as the table says. The product needed no change |
-| 3, 4, 16, 18 | As they were. The witness must still be made one that the show's own load cannot set off, and that excuses only as long as it measured |
+| 3, 4 | [Restored](one-witness.md#what-was-taken-back): plain times for switches, and a run that needed an excuse is skipped |
+| 16, 18 | As they were |
 
 `Desk.Changes` waited for `camera_removed` after a start without the camera on air, and then cut away by hand. The schedule now cuts away by itself, so that alarm lasts a moment, and the test missed it once under TSan.
 It now requires that cut in the log, with the camera gone, the picture moving and no alarm left.

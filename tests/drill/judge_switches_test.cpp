@@ -182,36 +182,24 @@ TEST_F(JudgeSwitches, AllowsOneSlowAnswerInAHundred) {
   EXPECT_TRUE(passes());
 }
 
-TEST_F(JudgeSwitches, LetsTheHostDelayAnAnswerOnlyByWhatItTookOnceTheFrameWasDue) {
-  take("op1", 100, {{out1, pair(3)}}).answered = due(100) + 300ms;
+TEST_F(JudgeSwitches, LetsNoStallExcuseALateAnswer) {
+  take("op1", 100, {{out1, pair(3)}}).answered = due(100) + 201ms;
   air();
-  record.slow_syncs = {{due(100) - 1s, due(100) + 99ms}, {due(100) + 300ms, due(100) + 1s}};
-  record.stalls = {{due(100) + 50ms, due(100) + 99ms}};
-  EXPECT_TRUE(fails(kAnswers, "1 of 1 acknowledgements"));
-  record.stalls[0].end += 1ms;
-  EXPECT_TRUE(passes());
-  EXPECT_EQ(verdict().stalled_switches, 1);
+  record.stalls = {{due(100), due(100) + 150ms}};
+  EXPECT_TRUE(fails(kAnswers, "amid 150 ms of stalls"));
 }
 
-TEST_F(JudgeSwitches, LetsAStallDelayACutOnlyByWhatItTookBeforeTheAnswer) {
-  const ShowTime pressed = due(100) - 513ms;
-  Switch& slow = take("op1", 100, {{out1, pair(3)}});
-  slow.pressed = pressed;
-  slow.answered = pressed + 100ms;
+TEST_F(JudgeSwitches, LetsNoStallExcuseASlowCut) {
+  take("op1", 100, {{out1, pair(3)}}).pressed = due(100) - 501ms;
   air();
-  record.slow_syncs = {{pressed, due(100)}};
-  record.stalls = {{pressed - 50ms, pressed + 6ms}, {pressed + 94ms, pressed + 200ms}};
-  EXPECT_TRUE(fails(kExpected, "501.0 ms at p99"));
-  record.stalls[0].end += 1ms;
-  EXPECT_TRUE(passes());
-  EXPECT_EQ(verdict().cut.p99, 513ms);
-  EXPECT_EQ(verdict().stalled_switches, 1);
+  record.stalls = {{due(100) - 400ms, due(100) - 100ms}};
+  EXPECT_TRUE(fails(kExpected, "amid 300 ms of stalls"));
 }
 
 TEST_F(JudgeSwitches, LetsNoStallExcuseAWrongCameraOrALostCut) {
   air();
   take("op1", 100, {{out1, pair(3)}});
-  record.stalls = record.slow_syncs = {{due(0), due(400)}};
+  record.stalls = {{due(0), due(400)}};
   EXPECT_GT(verdict().checks[kCameras].failures, 0);
 }
 

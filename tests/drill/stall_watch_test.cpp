@@ -2,40 +2,41 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
-#include <future>
-
 #include "drill/faults/fault_layer.h"
-#include "support/scratch.h"
+#include "io/child.h"
+#include "io/cores.h"
+#include "io/priority.h"
 
 namespace framelock::drill {
 namespace {
 
-TEST(StallWatch, ExcusesASlowSyncAfterItsFirstFiftyMillisecondsAndAFailedOneNever) {
-  const Scratch folder;
-  std::array<Span, 3> calls;
-  std::size_t count = 0;
-  std::promise<void> third_call;
+TEST(LiveStallWatch, SeesAStopOfTheWholeProcess) {
   StallWatch watch;
-  const auto fails_and_then_works = [&](int /*descriptor*/) {
-    if (count == calls.size()) return -1;
-    Span& call = calls[count++];
-    call.begin = true_time();
-    std::this_thread::sleep_for(80ms);
-    call.end = true_time();
-    if (count == calls.size()) third_call.set_value();
-    return count == 2 ? 0 : -1;
-  };
-  watch.watch_disk(folder.path(), fails_and_then_works);
-  third_call.get_future().wait();
+  if (!watch.real_time()) GTEST_SKIP() << "It needs the right to real-time priority.";
+  const ShowTime began = true_time();
+  Child({"sh", "-c", "sleep 0.1; kill -STOP $PPID; sleep 0.2; kill -CONT $PPID; sleep 0.1"}).wait(10s);
+  EXPECT_GT(time_covered({began, true_time()}, watch.take_stalls()), 100ms);
+}
 
-  const std::vector<Span> slow = watch.take_slow_syncs();
-  ASSERT_EQ(slow.size(), 1U);
-  EXPECT_GE(slow[0].begin, calls[0].end + 100ms + 50ms);
-  EXPECT_LE(slow[0].begin, calls[1].begin + 50ms);
-  EXPECT_GE(slow[0].end, calls[1].end);
-  EXPECT_LE(slow[0].end, calls[2].begin - 100ms);
-  EXPECT_TRUE(is_empty(folder.path()));
+// The host may truly stall in any one trial, so the least of five counts.
+TEST(LiveStallWatch, TakesNoLoadForAStallEvenIfThatKeepsItFromItsCore) {
+  const std::vector<int> cores = usable_cores();
+  keep_to_cores({cores.front()}, pthread_self());
+  StallWatch watch;
+  const sched_param above_the_watch{static_cast<int>(Urgency::kStallWatch) + 1};
+  pthread_setschedparam(pthread_self(), SCHED_FIFO, &above_the_watch);
+  Duration least = Duration::max();
+  for (int trial = 0; trial < 5; ++trial) {
+    std::this_thread::sleep_for(20ms);
+    const Span busy{true_time(), true_time() + 40ms};
+    while (true_time() < busy.end) {
+    }
+    std::this_thread::sleep_for(20ms);
+    least = std::min(least, time_covered(busy, watch.take_stalls()));
+  }
+  set_urgency(Urgency::kOrdinary);
+  keep_to_cores(cores, pthread_self());
+  EXPECT_EQ(least, 0ns);
 }
 
 }  // namespace

@@ -43,9 +43,8 @@ class LiveDrill : public testing::Test {
     const Outcome outcome = run_framelock({"drill", SOURCE_DIR "/" + file, "--out", out});
     EXPECT_EQ(outcome.status, 0) << outcome.output;
     Json found = report();
-    for (const char* what : {"stalled_frames", "stalled_switches"}) {
-      if (found[what] > 0) std::cout << "EXCUSED: " << what << " = " << found[what] << '\n';
-    }
+    if (found["stalled_frames"] > 0)
+      std::cout << "EXCUSED: stalled_frames = " << found["stalled_frames"] << '\n';
     return found;
   }
   Json report() const { return Json::parse(read_text_file(out / "report.json")); }

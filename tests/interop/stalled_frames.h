@@ -1,6 +1,7 @@
 #pragma once
 
-#include <iostream>
+#include <gtest/gtest.h>
+
 #include <set>
 
 #include "drill/faults/fault_layer.h"
@@ -12,13 +13,13 @@ namespace framelock::interop {
 
 /// Tells which frames of a show could not go out because the host had stopped a core. Such a frame may be
 /// missing, or be a repeat with silence. It may never be a wrong picture or a wrong sample.
+/// A test that lacked such a frame can still fail, but cannot pass: it is skipped.
 class StalledFrames {
  public:
   /// The production's `delay_ms` and `window_ms`.
   StalledFrames(Rate rate, Duration delay, Duration window) : rate_(rate), delay_(delay), window_(window) {}
   ~StalledFrames() {
-    // tests/run.py puts this line in its summary.
-    if (!excused_.empty()) std::cout << "EXCUSED: stalled_frames = " << excused_.size() << '\n';
+    if (!excused_.empty() && !testing::Test::HasFailure()) skip();
   }
 
   /// Ask only about a frame that is lacking, and only after its time.
@@ -45,6 +46,10 @@ class StalledFrames {
   }
 
  private:
+  void skip() const {
+    GTEST_SKIP() << "The host stalled at " << excused_.size() << " frames that were lacking.";
+  }
+
   Rate rate_;
   Duration delay_;
   Duration window_;

@@ -103,7 +103,6 @@ struct Record {
   std::vector<Switch> previews;
   std::vector<Switch> fallbacks;  ///< From the as-run log.
   std::vector<Span> stalls;       ///< In order, and apart.
-  std::vector<Span> slow_syncs;   ///< Likewise. While the host's own disk kept a probe waiting.
 
   /// Adds a line of drill/record/lines.h, with or without its newline, from `node`, whose host's clock is
   /// `ahead` of the judge's. Returns false, and adds nothing, if it is not such a line.

@@ -64,7 +64,6 @@ struct Verdict {
   std::int64_t acked = 0;
   std::int64_t refused = 0;
   std::int64_t unknown = 0;
-  std::int64_t stalled_switches = 0;  ///< Cuts and answers that were in time only without the host's stalls.
   double acked_share = 1;
   Spread cut;
   std::map<std::string, Spread> unqueued_cuts;  ///< By their kind, in words.

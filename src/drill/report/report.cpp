@@ -13,13 +13,6 @@ Report spread_json(const Spread& spread) {
   return {{"p50", to_ms(spread.p50)}, {"p99", to_ms(spread.p99)}, {"max", to_ms(spread.max)}};
 }
 
-Report spans_json(const std::vector<Span>& spans) {
-  Report pairs = Report::array();
-  for (const Span& span : spans)
-    pairs.push_back({span.begin.time_since_epoch().count(), span.end.time_since_epoch().count()});
-  return pairs;
-}
-
 Report checks_json(const Verdict& verdict) {
   Report checks = Report::array();
   for (std::size_t index = 0; index < kCheckCount; ++index) {
@@ -37,6 +30,10 @@ Report report_json(const Show& show, const Terms& terms, const Record& record, c
   const Verdict& verdict = outcome.verdict;
   Changes initial;
   for (const auto& [id, output] : show.outputs) initial[id] = output.initial;
+  Report stalls = Report::array();
+  for (const Span& stall : record.stalls) {
+    stalls.push_back({stall.begin.time_since_epoch().count(), stall.end.time_since_epoch().count()});
+  }
   Report fallbacks = Report::array();
   for (const Switch& fallback : record.fallbacks)
     fallbacks.push_back({{"frame", fallback.frame}, {"changes", changes_by_name(show, fallback.changes)}});
@@ -59,9 +56,7 @@ Report report_json(const Show& show, const Terms& terms, const Record& record, c
           {"sound_frames", verdict.sound_frames},
           {"silences", verdict.silences},
           {"excused_silences", verdict.excused_silences},
-          {"stalls", spans_json(record.stalls)},
-          {"slow_syncs", spans_json(record.slow_syncs)},
-          {"stalled_switches", verdict.stalled_switches},
+          {"stalls", stalls},
           {"least_replica_share", verdict.least_replica_share},
           {"switches", {{"ack", verdict.acked}, {"refused", verdict.refused}, {"unknown", verdict.unknown}}},
           {"fallbacks", fallbacks},
@@ -106,10 +101,6 @@ std::string describe(const Outcome& outcome, const Record& record) {
   }
   text += fmt::format(".\nOperators had {} switches acknowledged, {} refused and {} unknown.\n",
                       verdict.acked, verdict.refused, verdict.unknown);
-  if (verdict.stalled_switches > 0) {
-    text += fmt::format("{} cuts or answers were late only by this machine's stalls or slow disk.\n",
-                        verdict.stalled_switches);
-  }
   const auto add_row = [&](std::string_view what, const Spread& spread) {
     text += fmt::format("  {:<52}{:>7}{:>6.0f}{:>6.0f}{:>6.0f}\n", what, spread.count, to_ms(spread.p50),
                         to_ms(spread.p99), to_ms(spread.max));
@@ -145,7 +136,8 @@ std::string describe_costs(const Report& report) {
         late_ms);
   }
   if (!report.value("real_time", true))
-    text += "Without the right to real-time priority, load may have passed for stalls.\n";
+    text +=
+        "Without the right to real-time priority, stalls could not be watched for, and none was excused.\n";
   return text;
 }
 

@@ -70,7 +70,7 @@ class Run {
     player_.emplace(std::move(script), std::move(logins), drill.operators.patience);
   }
 
-  void watch_stalls() { stall_watch_.emplace().watch_disk(folder_.cluster()); }
+  void watch_stalls() { stall_watch_.emplace(); }
 
   bool run() {
     progress_.say(fmt::format("{}: {} nodes, {} cameras at {} Mbit/s, {} outputs, {} s, seed {}", drill_.name,
@@ -192,7 +192,6 @@ class Run {
 
     if (stall_watch_) {
       record_.stalls = stall_watch_->take_stalls();
-      record_.slow_syncs = stall_watch_->take_slow_syncs();
       more_["real_time"] = stall_watch_->real_time();
       stall_watch_.reset();
     }

@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <pthread.h>
 
+#include <array>
+#include <cstring>
 #include <utility>
 
 #include "drill/faults/fault_layer.h"
 #include "io/cores.h"
+#include "io/descriptor.h"
 #include "io/priority.h"
 
 namespace framelock::drill {
@@ -14,8 +17,24 @@ namespace {
 
 constexpr Duration kSleep = 1ms;
 constexpr Duration kStall = 5ms;
-constexpr Duration kBetweenSyncs = 100ms;
-constexpr Duration kSlowSync = 50ms;
+
+/// How long the thread that made it has been ready to run while others had its core.
+class RunQueueClock {
+ public:
+  /// Since the last call. The kernel's Documentation/scheduler/sched-stats.rst gives the file's fields.
+  Duration take_wait() {
+    std::array<char, 80> line{};
+    if (pread(file_.get(), line.data(), line.size() - 1, 0) <= 0) return 0ns;
+    const char* second_field = std::strchr(line.data(), ' ');
+    if (second_field == nullptr) return 0ns;
+    const Duration total(std::strtoll(second_field, nullptr, 10));
+    return total - std::exchange(total_, total);
+  }
+
+ private:
+  Descriptor file_{open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)};
+  Duration total_{};
+};
 
 }  // namespace
 
@@ -28,48 +47,29 @@ StallWatch::StallWatch() {
   }
 }
 
-void StallWatch::watch_disk(const std::filesystem::path& folder, Sync sync) {
-  const std::filesystem::path file = folder / "sync-probe";
-  Descriptor probe(checked(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), file));
-  std::filesystem::remove(file);
-  threads_.emplace_back([this, probe = std::move(probe), sync = std::move(sync)](
-                            const std::stop_token& stop) { watch_syncs(stop, probe, sync); });
-  real_time_ &= set_urgency(Urgency::kStallWatch, threads_.back().native_handle());
-}
-
-void StallWatch::watch_syncs(const std::stop_token& stop, const Descriptor& probe, const Sync& sync) {
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(kBetweenSyncs)) {
-    const ShowTime slow_from = true_time() + kSlowSync;
-    // A disk that fails is not slow, and excuses nothing.
-    if (write(probe.get(), ".", 1) != 1 || sync(probe.get()) != 0) continue;
-    const ShowTime synced = true_time();
-    if (synced <= slow_from) continue;
-    const std::scoped_lock lock(mutex_);
-    slow_syncs_.push_back({slow_from, synced});
-  }
-}
-
 void StallWatch::watch_core(const std::stop_token& stop) {
+  RunQueueClock run_queue;
+  run_queue.take_wait();
+  // A wait just before the kernel's count is read falls in the next sleep's time, so it comes off that too.
+  Duration last_wait{};
   for (ShowTime woke = true_time(); !stop.stop_requested();) {
     const ShowTime wanted = woke + kSleep;
     std::this_thread::sleep_for(kSleep);
     woke = true_time();
-    if (woke - wanted <= kStall) continue;
+    const Duration wait = run_queue.take_wait();
+    const ShowTime woken = woke - wait - std::exchange(last_wait, wait);
+    if (woken - wanted <= kStall) continue;
     const std::scoped_lock lock(mutex_);
-    stalls_.push_back({wanted, woke});
+    stalls_.push_back({wanted, woken});
     // Waiting for the lock is no fault of the machine's.
     woke = true_time();
   }
 }
 
 std::vector<Span> StallWatch::take_stalls() {
+  if (!real_time_) return {};
   const std::scoped_lock lock(mutex_);
   return merged(std::exchange(stalls_, {}));
-}
-
-std::vector<Span> StallWatch::take_slow_syncs() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(slow_syncs_, {});
 }
 
 }  // namespace framelock::drill
