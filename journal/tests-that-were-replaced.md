@@ -91,6 +91,9 @@ The successor is as strict on the new promise, but for the rows above.
 | uneven | Sizes and traffic | 2 to 28 cameras, and Zipf 1.1 | Matches |
 | faults | A path, a router, a twin and a hub in turn, once amid a burst | All four, and the router amid the burst | **The hub's failure is mild.** Only the five routers of the smallest hub die, for 3 s. Its receivers and desk live, and all seven of its productions are excused. None has `survive = "hub"`, so nothing must outlive a hub. Give some that, with no excuse |
 
+Since then the drill has a limit for each kind of cut and each number of paths. All nine of Frankfurt's machines die, and four productions with a replica there have no excuse.
+Those name their routers, so that the other routers still stop as often.
+
 ## What became of 1, 10 and 15
 
 Both twins again start beside a running camera. On that seed the second has the time 90 ms sooner, and so leads. The manual now says that it may. The four tests (`TwinGatewaysLedByEither`) run that way and with each twin first,

@@ -287,6 +287,20 @@ TEST(DrillFile, NamesEachMistakeOfHostsAndOfWhatComesAndGoes) {
   for (const auto& [text, cause] : cases) EXPECT_THAT(mistake_in(text), HasSubstr(cause));
 }
 
+TEST(DrillFile, AProductionMayNameThreeRoutersThatSuitWhatItSurvives) {
+  const auto with_routers = [](const std::string& routers) {
+    return parse_drill(
+        "venue = [{ name = 'v1' }]\nhub = [{ name = 'a', routers = 4 }, { name = 'b' }]\n"
+        "production = [{ name = 'p', routers = [" +
+        routers + "] }]");
+  };
+  const Drill drill = with_routers("'a/r4', 'a/r2', 'a/r3'");
+  EXPECT_THAT(Staging(drill).whole_show({})->productions.at(id_of("p")).routers,
+              testing::Contains(id_of("a/r4")));
+  for (const char* wrong : {"'a/r1', 'a/r2'", "'a/r1', 'a/r2', 'b/r1'", "'a/r1', 'a/r2', 'a/desk'"})
+    EXPECT_THROW(with_routers(wrong), InputError) << wrong;
+}
+
 Drill saturday(const Overrides& overrides = {}) {
   return parse_drill(read_text_file(SOURCE_DIR "/drills/world-saturday.toml"), "a.toml", overrides);
 }
@@ -320,15 +334,48 @@ TEST(DrillFile, EveryMachineKeepsStoppingButNeverWithOneThatCoversForIt) {
   EXPECT_THAT(stops, testing::Each(testing::Pair(testing::_, testing::Gt(25))));
 }
 
-TEST(DrillCosts, BytesOrCoresBeyondTheirLimitsFailTheSixthCheck) {
-  const Expect expect = parse_drill(kSmallDrill + "expect = { max_bytes_ratio = 2, max_cores = 3 }").expect;
-  for (const auto& [costs, failures] :
-       {std::pair(Costs{200, 100, 3}, 0), {{201, 100, 3}, 1}, {{201, 100, 3.1}, 2}}) {
-    Verdict verdict;
-    judge_costs(expect, costs, verdict);
-    judge_costs({}, costs, verdict);
-    EXPECT_EQ(verdict.checks[kExpected].failures, failures);
+TEST(DrillFile, AWorldSaturdayHasProductionsThatMustOutliveAWholeHub) {
+  const Drill drill = saturday();
+  const auto failure =
+      std::ranges::find(drill.events, drill.nodes_at(*find_named(drill.hubs, "frankfurt")).size(),
+                        [](const Event& event) { return event.nodes.size(); });
+  ASSERT_NE(failure, drill.events.end());
+  EXPECT_EQ(std::ranges::count_if(drill.productions, &ProductionSpec::survive_hub), 4);
+  for (const ProductionSpec& production : drill.productions) {
+    if (!production.survive_hub) continue;
+    EXPECT_THAT(failure->excuses, testing::Not(testing::Contains(production.name)));
+    Duration whole_from{};
+    for (const Event& event : drill.events) {
+      if (std::ranges::find_first_of(event.nodes, production.routers) == event.nodes.end()) continue;
+      EXPECT_GE(event.at, std::exchange(whole_from, event.at + *event.lasts)) << production.name;
+    }
   }
+}
+
+std::int64_t failures_of(const std::string& more, const Costs& costs) {
+  Verdict verdict;
+  judge_costs(Terms::of(parse_drill(kSmallDrill + more), {}), costs, verdict);
+  return verdict.checks[kExpected].failures;
+}
+
+TEST(DrillCosts, BytesOrCoresBeyondTheirLimitsFailTheSixthCheck) {
+  const std::string limits = "expect = { max_bytes_ratio = 2, max_cores = 3 }";
+  const Id v1 = id_of("v1");
+  EXPECT_EQ(failures_of(limits, {{{v1, 200}}, {{v1, 100}}, 3}), 0);
+  EXPECT_EQ(failures_of(limits, {{{v1, 201}}, {{v1, 100}}, 3}), 1);
+  EXPECT_EQ(failures_of(limits, {{{v1, 201}}, {{v1, 100}}, 3.1}), 2);
+  EXPECT_EQ(failures_of("", {{{v1, 201}}, {{v1, 100}}, 3.1}), 0);
+}
+
+TEST(DrillCosts, EachNumberOfPathsHasItsOwnLimit) {
+  const std::string limits = R"(link = [{ between = ["v2", "*"], paths = [3, 4], loss = 1 }]
+expect.max_bytes_ratio_by_paths = { 2 = 2.4, 4 = 1.6 })";
+  const Id v1 = id_of("v1");
+  const Id v2 = id_of("v2");
+  const VenueBytes needed{{v1, 1000}, {v2, 10}};
+  EXPECT_EQ(failures_of(limits, {{{v1, 1600}, {v2, 24}}, needed}), 0);
+  EXPECT_EQ(failures_of(limits, {{{v1, 1400}, {v2, 25}}, needed}), 1);
+  EXPECT_EQ(failures_of(limits, {{{v1, 1601}, {v2, 20}}, needed}), 1);
 }
 
 }  // namespace

@@ -182,6 +182,22 @@ TEST_F(JudgeSwitches, AllowsOneSlowAnswerInAHundred) {
   EXPECT_TRUE(passes());
 }
 
+TEST_F(JudgeSwitches, HoldsACutToTheLimitOfItsOwnReach) {
+  terms.expect.max_cut_by_reach = {37ms, 38ms, 39ms};
+  Switch& cut = take("op1", 100, {{out1, pair(3)}});
+  air();
+  EXPECT_TRUE(fails(kExpected, "by_reach.continent = 38"));
+  cut.warm = true;
+  cut.desk = id_of("london/desk");
+  EXPECT_TRUE(fails(kExpected, "by_reach.local = 37"));
+  show.nodes.at(cut.desk).site = id_of("tokyo");
+  EXPECT_TRUE(fails(kExpected, "by_reach.continent = 38"));
+  terms.continents[id_of("tokyo")] = "asia";
+  EXPECT_TRUE(fails(kExpected, "by_reach.across = 39"));
+  terms.expect.max_cut_by_reach[kCutAcrossContinents] = 40ms;
+  EXPECT_TRUE(passes());
+}
+
 TEST_F(JudgeSwitches, LetsNoStallExcuseALateAnswer) {
   take("op1", 100, {{out1, pair(3)}}).answered = due(100) + 201ms;
   air();
@@ -260,14 +276,15 @@ TEST_F(JudgeSwitches, WantsNineInTenTimelyExactSwitches) {
 
 TEST_F(JudgeSwitches, NeedsEachCameraFrameOnceForEachHub) {
   constexpr std::uint64_t kFrameBytes = 20'000;
-  EXPECT_EQ(needed_bytes(show, terms, record, terms.judged), 8 * kFrames * kFrameBytes);
+  EXPECT_EQ(total_of(needed_bytes(show, terms, record, terms.judged)), 8 * kFrames * kFrameBytes);
   show.productions.begin()->second.carried.clear();
-  EXPECT_EQ(needed_bytes(show, terms, record, terms.judged), 4 * kFrames * kFrameBytes);
+  EXPECT_EQ(total_of(needed_bytes(show, terms, record, terms.judged)), 4 * kFrames * kFrameBytes);
   take("op1", 400, {{out2, show.outputs.at(out1).initial}});
   take("op1", 300, {{out2, pair(4)}}, Result::kRefused);
   record.previews = {{.pressed = capture(10), .changes = {{out1, pair(3)}}, .result = Result::kAck},
                      {.pressed = capture(40), .changes = {{out1, {}}}, .result = Result::kAck}};
-  EXPECT_EQ(needed_bytes(show, terms, record, terms.judged), (4 * kFrames - 2 * 100 + 2 * 30) * kFrameBytes);
+  EXPECT_EQ(total_of(needed_bytes(show, terms, record, terms.judged)),
+            (4 * kFrames - 2 * 100 + 2 * 30) * kFrameBytes);
 }
 
 }  // namespace

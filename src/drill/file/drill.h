@@ -34,6 +34,7 @@ struct SiteSpec {
   std::vector<std::string> returns;  ///< The outputs that come back to a venue.
   std::vector<double> mbps;          ///< Of its first cameras, if it has its own. The rest have the last.
   int mix_channels = 0;
+  std::string continent;  ///< Of a hub.
 };
 
 /// A computer that several nodes share.
@@ -51,6 +52,7 @@ struct ProductionSpec {
   Duration delay = 200ms;
   std::optional<Duration> slack;  ///< Empty for the show file's default.
   bool survive_hub = true;
+  std::vector<std::string> routers;  ///< Empty for the product's choice.
   std::vector<std::string> deliver;
   std::vector<std::string> venues;
   std::vector<std::string> cascade;  ///< Outputs of other productions.
@@ -182,12 +184,18 @@ struct Event {
   bool is_routine = false;  ///< One of so many that it is not announced.
 };
 
+/// How far apart a switch's operator and its production's routers are. Only a warm switch counts as local.
+enum CutReach : std::uint8_t { kLocalCut, kCutInContinent, kCutAcrossContinents };
+inline constexpr std::array<std::string_view, 3> kCutReachNames{"local", "continent", "across"};
+
 struct Expect {
   std::int64_t max_repeats = 0;
   double min_acked_share = 0.99;
   Duration max_cut = 500ms;
   std::optional<double> max_bytes_ratio;  ///< Of what venues send to what was needed.
   std::optional<double> max_cores;        ///< Of all nodes together.
+  std::array<std::optional<Duration>, kCutReachNames.size()> max_cut_by_reach;
+  std::map<int, double> max_bytes_ratio_by_paths;  ///< For the venues that have so many paths.
 };
 
 struct Drill {

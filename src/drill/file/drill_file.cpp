@@ -59,6 +59,7 @@ void read_sites(const Setting& file, Drill& drill) {
   for (const Setting& table : file["hub"].list()) {
     drill.hubs.push_back(read_site_spec(table, drill));
     drill.hubs.back().routers = table["routers"].count(0, kMaxRouters, 3);
+    drill.hubs.back().continent = table["continent"].text("");
   }
 }
 
@@ -115,6 +116,19 @@ void read_survive(const Setting& table, const Drill& drill, ProductionSpec& spec
   }
 }
 
+void read_routers(const Setting& setting, const Drill& drill, ProductionSpec& spec) {
+  if (!setting) return;
+  spec.routers = read_nodes(setting, drill);
+  std::set<std::string> hubs;
+  for (const std::string& node : spec.routers) {
+    const std::string hub = *hubs.insert(owner_of(node)).first;
+    if (find_named(drill.hubs, hub) == nullptr || std::ranges::count(drill.nodes_named(hub), node) == 0)
+      setting.fail(node + " is no router");
+  }
+  if (spec.routers.size() != 3 || hubs.size() != (spec.survive_hub ? 3 : 1))
+    setting.fail(R"(must name three routers: in three hubs to survive a "hub", and else in one)");
+}
+
 void read_fallback(const Setting& table, const Drill& drill, ProductionSpec& spec) {
   std::set<std::string> unused{"black", "bars"};
   for (const std::string& venue : spec.venues) {
@@ -142,6 +156,7 @@ ProductionSpec read_production(const Setting& table, const Drill& drill) {
   spec.delay = table["delay_ms"].milliseconds(1ms, kMaxDelay, spec.delay);
   if (const Setting slack = table["slack_ms"]) spec.slack = slack.milliseconds(0ms, kMaxSlack);
   read_survive(table, drill, spec);
+  read_routers(table["routers"], drill, spec);
   spec.deliver = read_names_of(table["deliver"], drill.hubs, "hub");
   if (spec.deliver.empty()) spec.deliver = {spec.hub};
   spec.venues = read_names_of(table["venues"], drill.venues, "venue");
@@ -243,6 +258,20 @@ void read_video(const Setting& video, const Overrides& overrides, Drill& drill) 
   drill.size_spread = video["size_spread"].number(0, 1, drill.size_spread);
   drill.scans = video["scan"].flag(false);
   drill.sound_channels = video["sound_channels"].count(0, kMaxChannels, drill.sound_channels);
+}
+
+/// Those of [expect] that a rehearsal lacks.
+void read_limits(const Setting& table, Expect& expect) {
+  if (const Setting ratio = table["max_bytes_ratio"]) expect.max_bytes_ratio = ratio.number(0, 1e6);
+  if (const Setting cores = table["max_cores"]) expect.max_cores = cores.number(0, 1e6);
+  for (int paths = 1; paths <= kMaxPaths; ++paths) {
+    if (const Setting ratio = table["max_bytes_ratio_by_paths"][std::to_string(paths)])
+      expect.max_bytes_ratio_by_paths[paths] = ratio.number(0, 1e6);
+  }
+  for (std::size_t reach = 0; reach < kCutReachNames.size(); ++reach) {
+    if (const Setting limit = table["max_cut_ms_by_reach"][kCutReachNames[reach]])
+      expect.max_cut_by_reach[reach] = limit.milliseconds(0ms, kMaxDuration);
+  }
 }
 
 }  // namespace
@@ -352,9 +381,7 @@ Drill parse_drill(std::string_view text, const std::filesystem::path& origin, co
   leave_out_what_is_too_late(drill);
   if (drill.productions.empty()) file["production"].fail("one must be in the show from the start");
   drill.expect = read_expect(file["expect"]);
-  if (const Setting ratio = file["expect"]["max_bytes_ratio"])
-    drill.expect.max_bytes_ratio = ratio.number(0, 1e6);
-  if (const Setting cores = file["expect"]["max_cores"]) drill.expect.max_cores = cores.number(0, 1e6);
+  read_limits(file["expect"], drill.expect);
   file.reject_unknown_keys();
   return drill;
 }

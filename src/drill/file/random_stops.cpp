@@ -18,7 +18,7 @@ constexpr Duration kRecovery = 3s;
 using Nodes = std::vector<std::string>;
 
 /// Of a team, only one may be stopped at a time. It is a pair of twins, or routers that may share a
-/// production.
+/// production. A router may be in several.
 class Teams {
  public:
   Teams(const Drill& drill, const std::vector<Event>& faults) {
@@ -27,34 +27,40 @@ class Teams {
         return owner_of(router) != find_named(drill.productions, event.production)->hub;
       });
     };
-    const bool hubs_share = std::ranges::any_of(drill.productions, &ProductionSpec::survive_hub) ||
-                            std::ranges::any_of(faults, moves_away);
+    const auto may_be_anywhere = [](const ProductionSpec& spec) {
+      return spec.survive_hub && spec.routers.empty();
+    };
+    const bool hubs_share =
+        std::ranges::any_of(drill.productions, may_be_anywhere) || std::ranges::any_of(faults, moves_away);
     for (const auto* sites : {&drill.venues, &drill.hubs}) {
       for (const SiteSpec& site : *sites) {
-        for (const std::string& node : drill.nodes_at(site)) names_[node] = node;
-        for (const std::string& node : drill.receivers_at(site)) names_[node] = site.name + "/receiver";
+        for (const std::string& node : drill.nodes_at(site)) names_[node] = {node};
+        for (const std::string& node : drill.receivers_at(site)) names_[node] = {site.name + "/receiver"};
         for (const std::string& node : drill.nodes_named(site.name))
-          names_[node] = site.routers > 0 && hubs_share ? "" : site.name;
+          names_[node] = {site.routers > 0 && hubs_share ? "" : site.name};
       }
     }
+    for (const ProductionSpec& production : drill.productions) {
+      for (const std::string& router : production.routers) names_.at(router).push_back('/' + production.name);
+    }
     for (const Event& fault : faults) {
-      for (const std::string& node : fault.nodes)
-        of(node).faults.push_back({fault.at, fault.at + fault.lasts.value_or(kMaxDuration) + kRecovery});
+      for (Team* team : of(fault.nodes))
+        team->faults.push_back({fault.at, fault.at + fault.lasts.value_or(kMaxDuration) + kRecovery});
     }
   }
 
   /// `at` if those nodes may stop then, and otherwise a later time to try.
   Duration next_chance(const Nodes& nodes, Duration at, Duration lasts) {
-    for (const std::string& node : nodes) {
-      at = std::max(at, of(node).free_from);
-      for (const auto [begin, end] : of(node).faults)
+    for (const Team* team : of(nodes)) {
+      at = std::max(at, team->free_from);
+      for (const auto [begin, end] : team->faults)
         at = at < end && begin < at + lasts + kCatchingUp ? end : at;
     }
     return at;
   }
 
   void note(const Event& stop) {
-    for (const std::string& node : stop.nodes) of(node).free_from = stop.at + *stop.lasts + kCatchingUp;
+    for (Team* team : of(stop.nodes)) team->free_from = stop.at + *stop.lasts + kCatchingUp;
   }
 
  private:
@@ -62,9 +68,15 @@ class Teams {
     std::vector<Range<Duration>> faults;
     Duration free_from{};
   };
-  Team& of(const std::string& node) { return teams_[names_.at(node)]; }
+  std::vector<Team*> of(const Nodes& nodes) {
+    std::vector<Team*> teams;
+    for (const std::string& node : nodes) {
+      for (const std::string& name : names_.at(node)) teams.push_back(&teams_[name]);
+    }
+    return teams;
+  }
 
-  std::map<std::string, std::string> names_;  ///< Of each node's team.
+  std::map<std::string, std::vector<std::string>> names_;  ///< Of each node's teams.
   std::map<std::string, Team> teams_;
 };
 

@@ -109,30 +109,60 @@ FrameNumber head_of_queue(const Hearing& hearing, const Switch& take) {
   }
 }
 
-void measure_cuts(Hearing& hearing) {
-  std::vector<Duration> waits;
-  std::vector<Duration> cuts;
-  std::map<std::string, std::vector<Duration>> unqueued;
+CutReach reach_of(const Hearing& hearing, const Switch& take) {
+  std::set<Id> hubs;
+  if (const NodeConfig* desk = lookup(hearing.show.nodes, take.desk)) hubs.insert(desk->site);
+  for (const Id router : hearing.production_of(first_output(take)).routers)
+    hubs.insert(hearing.show.nodes.at(router).site);
+  if (hubs.size() == 1 && take.warm) return kLocalCut;
+  std::set<std::string> continents;
+  for (const auto& [hub, continent] : hearing.terms.continents) {
+    if (hubs.contains(hub)) continents.insert(continent);
+  }
+  return continents.size() > 1 ? kCutAcrossContinents : kCutInContinent;
+}
+
+/// The times from press to cut of some switches.
+struct CutTimes {
+  std::vector<Duration> times;
   const Switch* slowest = nullptr;
   Duration longest{};
+
+  void add(const Switch& take, Duration time) {
+    times.push_back(time);
+    if (time >= longest) std::tie(slowest, longest) = std::pair(&take, time);
+  }
+  void hold_to(Hearing& hearing, std::string_view key, Duration limit) const {
+    const Duration p99 = Spread::of(times).p99;
+    if (slowest == nullptr || p99 <= limit) return;
+    hearing.verdict.checks[kExpected].fail(
+        "press to cut is {:.1f} ms at p99, over {} = {}; the slowest took {:.1f}: {}", to_ms(p99), key,
+        to_ms(limit), to_ms(longest), describe_slow(hearing, *slowest));
+  }
+};
+
+void measure_cuts(Hearing& hearing) {
+  std::vector<Duration> waits;
+  CutTimes cuts;
+  std::map<CutReach, CutTimes> by_reach;
+  std::map<std::string, std::vector<Duration>> unqueued;
   for (const Switch& take : hearing.record.switches) {
     if (take.result != Result::kAck || take.exact || !counts(hearing, take)) continue;
     const FrameNumber head = head_of_queue(hearing, take);
     const Duration cut = std::max<Duration>(0ms, hearing.due(first_output(take), head) - take.pressed);
-    cuts.push_back(cut);
+    cuts.add(take, cut);
+    by_reach[reach_of(hearing, take)].add(take, cut);
     if (head == take.frame) unqueued[kind_of(hearing, take)].push_back(cut);
     waits.push_back(hearing.due(first_output(take), take.frame) - take.pressed);
-    if (cut >= longest) std::tie(slowest, longest) = std::pair(&take, cut);
   }
   Verdict& verdict = hearing.verdict;
   verdict.wait = Spread::of(std::move(waits));
-  verdict.cut = Spread::of(std::move(cuts));
+  verdict.cut = Spread::of(cuts.times);
   for (auto& [kind, times] : unqueued) verdict.unqueued_cuts[kind] = Spread::of(std::move(times));
-  if (slowest != nullptr && verdict.cut.p99 > hearing.terms.expect.max_cut) {
-    verdict.checks[kExpected].fail(
-        "press to cut is {:.1f} ms at p99, over max_cut_ms = {}; the slowest took {:.1f}: {}",
-        to_ms(verdict.cut.p99), to_ms(hearing.terms.expect.max_cut), to_ms(longest),
-        describe_slow(hearing, *slowest));
+  cuts.hold_to(hearing, "max_cut_ms", hearing.terms.expect.max_cut);
+  for (const auto& [reach, times] : by_reach) {
+    if (const auto limit = hearing.terms.expect.max_cut_by_reach[reach])
+      times.hold_to(hearing, fmt::format("max_cut_ms_by_reach.{}", kCutReachNames[reach]), *limit);
   }
 }
 

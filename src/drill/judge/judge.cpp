@@ -91,12 +91,28 @@ void judge_sound(SoundCase sound, Record& record, Verdict& verdict) {
   record.streams.merge(sound.record.streams);
 }
 
+/// Of the venues that have so many paths, or else of all.
+double bytes_ratio(const Terms& terms, Costs costs, std::optional<int> paths = {}) {
+  for (const auto& [venue, own_paths] : terms.venue_paths) {
+    if (!paths || own_paths == paths) continue;
+    costs.sent.erase(venue);
+    costs.needed.erase(venue);
+  }
+  return static_cast<double>(total_of(costs.sent)) /
+         std::max(1.0, static_cast<double>(total_of(costs.needed)));
+}
+
 }  // namespace
 
-void judge_costs(const Expect& expect, const Costs& costs, Verdict& verdict) {
+void judge_costs(const Terms& terms, const Costs& costs, Verdict& verdict) {
+  const Expect& expect = terms.expect;
   Finding& finding = verdict.checks[kExpected];
-  const double ratio =
-      static_cast<double>(costs.venue_bytes) / std::max(1.0, static_cast<double>(costs.needed_bytes));
+  for (const auto& [paths, limit] : expect.max_bytes_ratio_by_paths) {
+    if (const double ratio = bytes_ratio(terms, costs, paths); ratio > limit)
+      finding.fail("venues on {} paths sent {:.3f} times the bytes needed, over their limit of {}", paths,
+                   ratio, limit);
+  }
+  const double ratio = bytes_ratio(terms, costs);
   if (expect.max_bytes_ratio && ratio > *expect.max_bytes_ratio)
     finding.fail("venues sent {:.3f} times the bytes needed, over max_bytes_ratio = {}", ratio,
                  *expect.max_bytes_ratio);

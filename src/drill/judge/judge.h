@@ -1,6 +1,7 @@
 // The checker. It has no clock and no files, so drills, rehearsals and the simulator all use it.
 #pragma once
 
+#include "drill/judge/needed_bytes.h"
 #include "drill/judge/record.h"
 #include "drill/judge/terms.h"
 #include "drill/judge/verdict.h"
@@ -15,12 +16,12 @@ namespace framelock::drill {
 Verdict judge(const Show& show, const Terms& terms, Record& record);
 
 struct Costs {
-  std::uint64_t venue_bytes = 0;
-  std::uint64_t needed_bytes = 0;
+  VenueBytes sent;
+  VenueBytes needed;
   double cores = 0;  ///< Of all nodes together.
 };
 
 /// The part of check 6 that is not in the record.
-void judge_costs(const Expect& expect, const Costs& costs, Verdict& verdict);
+void judge_costs(const Terms& terms, const Costs& costs, Verdict& verdict);
 
 }  // namespace framelock::drill

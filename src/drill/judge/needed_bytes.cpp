@@ -62,8 +62,14 @@ Needs list_needs(const Show& show, const Terms& terms, const Record& record) {
 
 }  // namespace
 
-std::uint64_t needed_bytes(const Show& show, const Terms& terms, const Record& record, Span span) {
-  std::uint64_t bytes = 0;
+std::uint64_t total_of(const VenueBytes& bytes) {
+  std::uint64_t total = 0;
+  for (const auto& [venue, own] : bytes) total += own;
+  return total;
+}
+
+VenueBytes needed_bytes(const Show& show, const Terms& terms, const Record& record, Span span) {
+  VenueBytes bytes;
   for (auto& [camera_and_hub, ranges] : list_needs(show, terms, record)) {
     const Camera& camera = show.cameras.at(camera_and_hub.first);
     const auto* source = std::get_if<SyntheticSource>(&camera.source);
@@ -75,7 +81,7 @@ std::uint64_t needed_bytes(const Show& show, const Terms& terms, const Record& r
     std::ranges::sort(ranges);
     for (const auto& [first, end] : ranges) {
       for (frame = std::max(frame, first); frame < std::min(end, stop); ++frame) {
-        bytes += synthetic_bytes(camera, *source, show.rate, frame);
+        bytes[camera.venue] += synthetic_bytes(camera, *source, show.rate, frame);
       }
     }
   }

@@ -1,6 +1,7 @@
 #include "drill/judge/terms.h"
 
 #include "drill/plan/lineup.h"
+#include "drill/plan/network.h"
 
 namespace framelock::drill {
 namespace {
@@ -42,7 +43,13 @@ bool Incident::is_fault() const { return kind != EventKind::kBurst && !is_change
 Terms Terms::of(const Drill& drill, Span judged) {
   Terms terms{.judged = judged, .expect = drill.expect, .patience = drill.operators.patience};
   for (const Event& event : drill.events) terms.incidents.push_back(Incident::of(event, judged.begin));
+  for (const SiteSpec& hub : drill.hubs) terms.continents[id_of(hub.name)] = hub.continent;
+  std::map<Id, std::set<Path>> paths;
+  for (const LinkSettings& link : plan_network(drill).links) {
+    if (link.loss < 1) paths[link.name.from].insert(link.name.path);
+  }
   for (const SiteSpec& venue : drill.venues) {
+    terms.venue_paths[id_of(venue.name)] = static_cast<int>(paths[id_of(venue.name)].size());
     for (int number = 1; number <= venue.free_cameras; ++number)
       terms.free_cameras.insert(id_of(numbered(venue.name, "cam", number)));
   }

@@ -44,6 +44,8 @@ struct Terms {
   std::map<Id, Span> lifetimes;
   std::vector<Incident> incidents;
   std::set<Id> free_cameras;
+  std::map<Id, std::string> continents;  ///< By hub.
+  std::map<Id, int> venue_paths;         ///< How many of each venue's paths pass anything.
   Expect expect;
   Duration patience = 15s;
   /// How far apart the clocks that stamped the record may be. Zero on one machine.

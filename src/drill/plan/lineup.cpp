@@ -63,6 +63,7 @@ Lineup Lineup::of(const Drill& drill) {
   for (const ProductionSpec& spec : drill.productions) {
     for (int number = 1; number <= spec.outputs; ++number)
       lineup.outputs.push_back(numbered(spec.name, "out", number));
+    if (!spec.routers.empty()) lineup.routers[spec.name] = spec.routers;
   }
   for (const Event& event : drill.events) {
     if (adds_site(event.kind)) lineup.absent_sites.insert(event.site);

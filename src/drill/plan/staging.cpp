@@ -130,6 +130,7 @@ Staging::Staging(const Drill& drill, Addresses addresses)
 
 /// Where the product would put a production depends on what else is in the show, and the judge must know.
 void Staging::fix_placement(const Show& whole) {
+  opening_.routers.clear();
   for (const auto& [id, production] : whole.productions) {
     for (const Id router : production.routers)
       opening_.routers[production.name].push_back(whole.name_of(router));

@@ -198,9 +198,13 @@ class Run {
     std::erase_if(record_.stalls, [&](const Span& stall) {
       return stall.end < counted.begin - kMaxDelay || stall.begin > counted.end;
     });
+    costs_.needed = needed_bytes(*show_, terms_, record_, counted);
+    for (const TrafficCounters& link : network.links) {
+      if (terms_.venue_paths.contains(link.name.from)) costs_.sent[link.name.from] += link.bytes;
+    }
     more_.update({{"wan_bytes", network.wan_bytes},
                   {"hub_bytes", network.hub_bytes},
-                  {"needed_bytes", needed_bytes(*show_, terms_, record_, counted)},
+                  {"needed_bytes", total_of(costs_.needed)},
                   {"emulator_dropped", network.emulator_dropped},
                   {"emulator_late_ms",
                    {{"p50", to_ms(network.late_p50)},
@@ -218,10 +222,9 @@ class Run {
     }
     more_["torn_lines"] = torn_lines;
     outcome_.verdict = judge(*show_, terms_, record_);
-    Costs costs{more_["wan_bytes"], more_["needed_bytes"]};
     for (const auto& role : more_["cores"].items())
-      costs.cores += role.key() == "emulator" ? 0 : role.value().get<double>();
-    judge_costs(drill_.expect, costs, outcome_.verdict);
+      costs_.cores += role.key() == "emulator" ? 0 : role.value().get<double>();
+    judge_costs(terms_, costs_, outcome_.verdict);
     // All that they say of a drill that passed is in frames.csv, and an hour of them is gigabytes.
     if (outcome_.passed()) std::filesystem::remove_all(folder_.records());
     write_record(folder_.top(), *show_, terms_, record_, outcome_, more_);
@@ -253,6 +256,7 @@ class Run {
 
   Terms terms_;
   Record record_;
+  Costs costs_;
   Outcome outcome_;
   Report more_{{"name", drill_.name},
                {"seed", drill_.seed},

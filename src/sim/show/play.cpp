@@ -78,8 +78,9 @@ void forget_before(drill::Record& record, ShowTime time, Rate rate) {
   }
 }
 
-void judge_part(const Show& show, drill::Terms terms, drill::Span part, drill::Record record,
-                const SimOperators& operators, Outcome& outcome) {
+/// Returns the bytes that were needed.
+drill::VenueBytes judge_part(const Show& show, drill::Terms terms, drill::Span part, drill::Record record,
+                             const SimOperators& operators, Outcome& outcome) {
   terms.judged = part;
   std::erase_if(terms.incidents, [&](const drill::Incident& incident) {
     return incident.excuses.empty() && !incident.span.overlaps({part.begin - kOverlap, part.end + kOverlap});
@@ -88,9 +89,11 @@ void judge_part(const Show& show, drill::Terms terms, drill::Span part, drill::R
   record.switches.assign(takes.begin(),
                          std::ranges::upper_bound(takes, part.end, {}, &drill::Switch::pressed));
   record.previews = operators.previews();
-  outcome.needed_bytes = drill::needed_bytes(show, terms, record, part);
+  drill::VenueBytes needed = drill::needed_bytes(show, terms, record, part);
+  outcome.needed_bytes = drill::total_of(needed);
   outcome.verdict = drill::judge(show, terms, record);
   outcome.dark_after_events = dark_after(terms, record);
+  return needed;
 }
 
 }  // namespace
@@ -109,6 +112,7 @@ std::string Outcome::to_string() const {
 
 Outcome play(const drill::Drill& drill, const std::function<void(Duration, const Outcome&)>& on_part) {
   const drill::Staging staging(drill);
+  drill::Costs costs;
   World world(staging.network());
   drill::Record record;
   std::optional<SimOperators> operators;  // The desks' callbacks need it for as long as the cluster lasts.
@@ -134,10 +138,12 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
   operators.emplace(drill, *fullest, world, cluster);
   for (ShowTime begin = whole.begin; begin < whole.end && outcome.passed(); begin += kJudgedPart) {
     const drill::Span part{begin, std::min(begin + kJudgedPart, whole.end)};
-    outcome.media_bytes = outcome.hub_bytes = 0;
+    costs = {};
+    outcome.hub_bytes = 0;
     world.tap = [&](const Machine& sender, const Address& from, const Batch& batch) {
       if (is_wide_area_media(sender.config(), from, batch.path) && part.holds(world.now())) {
-        auto& bytes = sender.config().role == Role::kVenue ? outcome.media_bytes : outcome.hub_bytes;
+        auto& bytes =
+            sender.config().role == Role::kVenue ? costs.sent[sender.config().site] : outcome.hub_bytes;
         batch.for_each_packet([&](Bytes packet) { bytes += packet.size() + kIpUdpHeaderBytes; });
       }
       return true;
@@ -151,10 +157,10 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
         cluster.lineup().delay_changes.empty() ? fullest : staging.whole_show(cluster.lineup());
     drill::Terms with_slips = terms;
     std::ranges::copy(cluster.slips(), std::back_inserter(with_slips.incidents));
-    judge_part(*show, std::move(with_slips), part, record, *operators, outcome);
-    drill::Costs costs{outcome.media_bytes, outcome.needed_bytes};
+    costs.needed = judge_part(*show, std::move(with_slips), part, record, *operators, outcome);
+    outcome.media_bytes = drill::total_of(costs.sent);
     for (const auto& [role, cores] : outcome.cores) costs.cores += cores;
-    drill::judge_costs(drill.expect, costs, outcome.verdict);
+    drill::judge_costs(terms, costs, outcome.verdict);
     outcome.mishaps = cluster.exits;
     outcome.mishaps.insert(outcome.mishaps.end(), operators->mishaps.begin(), operators->mishaps.end());
     outcome.longest_rejoin = cluster.longest_rejoin;
