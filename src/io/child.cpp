@@ -25,7 +25,7 @@ constexpr int kCannotRun = 127;
   for (int stream = 0; stream <= STDERR_FILENO; ++stream) {
     if (wiring.streams[stream] >= 0) dup2(wiring.streams[stream], stream);
   }
-  closefrom(STDERR_FILENO + 1);
+  closefrom(std::max(STDERR_FILENO, wiring.last_inherited) + 1);
   if (getppid() == parent) execvp(wiring.program.empty() ? arguments[0] : wiring.program.c_str(), arguments);
   _exit(kCannotRun);
 }
@@ -44,10 +44,10 @@ pid_t spawn(const Child::Wiring& wiring, char* const* arguments) {
 
 std::filesystem::path this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
 
-Child::Child(const std::vector<std::string>& command, const std::filesystem::path& log) {
+Child::Child(const std::vector<std::string>& command, const std::filesystem::path& log, int last_inherited) {
   const Descriptor log_file(
       log.empty() ? -1 : checked(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), log));
-  start({{-1, log_file.get(), log_file.get()}}, command);
+  start({.streams = {-1, log_file.get(), log_file.get()}, .last_inherited = last_inherited}, command);
 }
 
 Child::Child(const Wiring& wiring, const std::vector<std::string>& command) { start(wiring, command); }

@@ -22,11 +22,13 @@ class Child {
   struct Wiring {
     std::array<int, 3> streams{-1, -1, -1};  ///< Its input, output and errors. -1 shares the parent's.
     std::string program;                     ///< If that is not the command's first word.
+    int last_inherited = 0;  ///< It keeps descriptors up to this one, unless they are to close on exec.
   };
 
   /// `command` starts with the program, which is looked for on PATH. Its output is appended to `log`, or
   /// shares the parent's if that is empty. A program that cannot be run exits with status 127.
-  explicit Child(const std::vector<std::string>& command, const std::filesystem::path& log = {});
+  explicit Child(const std::vector<std::string>& command, const std::filesystem::path& log = {},
+                 int last_inherited = 0);
   Child(const Wiring& wiring, const std::vector<std::string>& command);
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;

@@ -30,7 +30,8 @@ SocketPort::SocketPort(const NodeConfig& config, int thread, const Platform& clo
                     .buffer_bytes = thread == kControlThread ? kControlBufferBytes : kMediaBufferBytes,
                     .dont_fragment = true,
                     .dscp = endpoint.dscp,
-                    .tells_called = path.sources.has_value()};
+                    .tells_called = path.sources.has_value(),
+                    .layer = clock.layer_under(path.bind)};
     if (!endpoint.interface.empty()) {
       interfaces_due_ = MonoTime::min();
       if (if_nametoindex(endpoint.interface.c_str()) == 0) continue;
@@ -76,7 +77,7 @@ void SocketPort::watch(Path path) {
     count_work(batch);
   };
   const UdpSocket& socket = *paths_[path].socket;
-  loop_.watch(socket.fd(), [this, &socket, take] { socket.receive(space_, std::ref(take)); });
+  loop_.watch(socket.ready_fd(), [this, &socket, take] { socket.receive(space_, std::ref(take)); });
 }
 
 void SocketPort::wake() {

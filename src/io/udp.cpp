@@ -108,7 +108,7 @@ Address from_sockaddr(const sockaddr_storage& address) {
   return result;
 }
 
-UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) {
+UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) : layer_(options.layer) {
   const std::string what = "cannot listen on " + bind.to_string();
   fd_ = Descriptor(
       checked(socket(bind.v6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), what));
@@ -159,6 +159,7 @@ std::string UdpSocket::interface_name() const {
 int UdpSocket::buffer_bytes() const { return get_option<int>(fd(), SO_RCVBUF) / 2; }
 
 std::uint32_t UdpSocket::kernel_drops() const {
+  if (layer_) return layer_->drops();
   return get_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(fd(), SO_MEMINFO)[SK_MEMINFO_DROPS];
 }
 
@@ -187,7 +188,7 @@ bool UdpSocket::send_whole(const Batch& batch, const std::optional<Address>& fro
   if (batch.bytes.size() > batch.packet_bytes)
     add_control(message, space, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(batch.packet_bytes));
   if (from) add_source(message, space, *from);
-  return sendmsg(fd(), &message, 0) >= 0;
+  return (layer_ ? layer_->send(fd(), message) : sendmsg(fd(), &message, 0)) >= 0;
 }
 
 std::size_t UdpSocket::receive(ReceiveSpace& space,
@@ -214,7 +215,8 @@ std::size_t UdpSocket::receive_some(ReceiveSpace& space, std::size_t most,
     messages[i].msg_hdr = {&from[i], sizeof from[i], &data[i], 1, &controls[i], sizeof controls[i]};
   }
   const ArrivalClock::Reading before = read_clocks();
-  const std::size_t count = std::max(0, recvmmsg(fd(), messages.data(), most, 0, nullptr));
+  const std::size_t count = layer_ ? layer_->receive(fd(), {messages.data(), most})
+                                   : std::max(0, recvmmsg(fd(), messages.data(), most, 0, nullptr));
   for (std::size_t i = 0; i < count; ++i) {
     msghdr& message = messages[i].msg_hdr;
     Batch batch{.peer = from_sockaddr(from[i]),

@@ -4,10 +4,12 @@
 #include <sys/socket.h>
 
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "io/arrival_clock.h"
 #include "io/descriptor.h"
+#include "io/socket_layer.h"
 #include "wire/port.h"
 
 namespace framelock {
@@ -22,6 +24,7 @@ struct UdpOptions {
   bool dont_fragment = false;
   int dscp = 0;
   bool tells_called = false;  ///< Fills in ReceiveSpace::called.
+  std::shared_ptr<SocketLayer> layer;
 };
 
 /// Scratch space for receiving. One serves all of a thread's sockets.
@@ -42,6 +45,8 @@ class UdpSocket {
   explicit UdpSocket(const Address& bind, const UdpOptions& options = {});
 
   int fd() const { return fd_.get(); }
+  /// Readable when there may be something to receive.
+  int ready_fd() const { return layer_ ? layer_->ready_fd() : fd(); }
 
   /// A modem that is plugged in again has its old name and a new index. A socket is bound to the index, and
   /// only a process with CAP_NET_RAW may bind it anew, so one that has lost its interface must be replaced.
@@ -67,6 +72,7 @@ class UdpSocket {
                            const std::function<void(const Batch&, Duration age)>& take) const;
 
   Descriptor fd_;
+  std::shared_ptr<SocketLayer> layer_;
   std::string interface_;          ///< Its name when the socket was bound to it.
   mutable ArrivalClock arrivals_;  ///< Only the thread that receives uses it.
 };

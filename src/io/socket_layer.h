@@ -1,0 +1,25 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <span>
+
+namespace framelock {
+
+/// What a drill may put between one UDP socket and the kernel. On air there is none.
+class SocketLayer {
+ public:
+  virtual ~SocketLayer() = default;
+
+  /// As sendmsg.
+  virtual ssize_t send(int fd, const msghdr& message) = 0;
+  /// As recvmmsg, but 0 if nothing is waiting.
+  virtual int receive(int fd, std::span<mmsghdr> messages) = 0;
+  /// Readable in the socket's place, whenever it may have something.
+  virtual int ready_fd() const = 0;
+  /// Batches that found the socket's buffer full. Any thread may ask.
+  virtual std::uint32_t drops() const = 0;
+};
+
+}  // namespace framelock
