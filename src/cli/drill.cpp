@@ -24,6 +24,13 @@ void add_drill(CLI::App& app) {
                     "Afterwards, keep the show on air until Ctrl-C, and print its console's address");
   command->add_flag("!--no-stall-watch", options->run.watch_stalls,
                     "Do not watch for stalls of this machine, so that none excuses a frame");
+  const auto choose_emulator = [options](const std::string& form) {
+    options->run.emulator = form == "layer" ? drill::EmulatorForm::kLayer : drill::EmulatorForm::kProcess;
+  };
+  command
+      ->add_option_function<std::string>("--emulator", choose_emulator,
+                                         "The link emulator's form (default: the layer for a large drill)")
+      ->check(CLI::IsMember({"process", "layer"}));
   command->callback([options] {
     if (options->run.out.empty()) options->run.out = "out" / options->file.stem();
     if (!drill::run_drill(options->file, options->overrides, options->run)) throw CLI::RuntimeError(1);

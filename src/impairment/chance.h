@@ -26,6 +26,9 @@ class Chance {
   std::uint64_t below(std::uint64_t bound) { return bits_at(seed_, drawn_++) % bound; }
   bool happens(double probability) { return probability > 0 && share() < probability; }
 
+  std::uint64_t drawn() const { return drawn_; }
+  void skip_to(std::uint64_t drawn) { drawn_ = drawn; }
+
  private:
   std::uint64_t seed_;
   std::uint64_t drawn_ = 0;
@@ -43,6 +46,9 @@ class LossRuns {
     losing_ = losing_ ? !chance.happens(ends_) : chance.happens(begins_);
     return losing_;
   }
+
+  bool is_losing() const { return losing_; }
+  void set_losing(bool losing) { losing_ = losing; }
 
  private:
   double ends_;

@@ -3,24 +3,57 @@
 #include <cmath>
 
 namespace framelock {
+namespace {
+
+// A link's shared state is its count of draws, above a bit for each run of loss that is under way.
+constexpr int kRunBits = 16;
+constexpr std::int64_t kBatchOfDraws = std::int64_t{2048} << kRunBits;
+
+/// The lowest is for the link's own loss.
+std::int64_t run_bit(std::size_t effect) { return std::int64_t{2} << effect % (kRunBits - 1); }
+
+}  // namespace
 
 std::optional<MonoTime> Bottleneck::pass(MonoTime now, std::size_t wire_bytes) {
   const Duration on_line(std::llround(ns_per_byte_ * static_cast<double>(wire_bytes)));
-  MonoTime busy_until = busy_until_.load();
+  std::int64_t seen = busy_until_ns_;
   MonoTime done;
   do {
+    const MonoTime busy_until{Duration(seen)};
     if (busy_until > now + queue_) return std::nullopt;
     done = std::max(busy_until, now) + on_line;
-  } while (!busy_until_.compare_exchange_weak(busy_until, done));
+  } while (!busy_until_ns_.compare_exchange_weak(seen, done.time_since_epoch().count()));
   return done;
 }
 
-LinkModel::LinkModel(const LinkSettings& settings, std::uint64_t seed, const RouteTrouble& trouble)
+LinkModel::LinkModel(const LinkSettings& settings, std::uint64_t seed, const RouteTrouble& trouble,
+                     SharedState* shared)
     : settings_(settings),
       seed_(Chance::bits_at(seed, 0)),
       chance_(Chance::bits_at(seed, 1)),
       own_loss_(settings.loss, settings.loss_burst),
-      trouble_(trouble) {}
+      trouble_(trouble),
+      shared_(shared) {}
+
+void LinkModel::borrow_draws() {
+  if (shared_ == nullptr) return;
+  borrowed_ = shared_->fetch_add(kBatchOfDraws);
+  chance_.skip_to(borrowed_ >> kRunBits);
+  own_loss_.set_losing((borrowed_ & 1) != 0);
+  for (std::size_t at = 0; at < effects_.size(); ++at)
+    effects_[at].loss.set_losing((borrowed_ & run_bit(at)) != 0);
+}
+
+void LinkModel::return_draws() {
+  if (shared_ == nullptr) return;
+  auto state = static_cast<std::int64_t>(chance_.drawn() << kRunBits | (own_loss_.is_losing() ? 1 : 0));
+  for (std::size_t at = 0; at < effects_.size(); ++at) {
+    const LossRuns& loss = effects_[at].loss;
+    if (loss.is_losing() && std::ranges::count(conditions_.losses, &loss) > 0) state |= run_bit(at);
+  }
+  std::int64_t untouched = borrowed_ + kBatchOfDraws;
+  shared_->compare_exchange_strong(untouched, state);
+}
 
 void LinkModel::add(const NetworkEvent& event, std::shared_ptr<Bottleneck> bottleneck) {
   effects_.push_back({event, LossRuns(event.share, event.loss_burst), std::move(bottleneck)});

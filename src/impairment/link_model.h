@@ -27,23 +27,29 @@ struct Fate {
 /// A `loss` event at either machine replaces a link's own loss, as one on the link does.
 enum class OwnLoss : std::uint8_t { kKept, kReplaced };
 
+/// Where models of one network in several threads or processes keep a piece of their state. It starts at 0.
+using SharedState = std::atomic<std::int64_t>;
+
 /// A tail-drop queue in front of a line of fixed rate. Links on different threads may share one.
 class Bottleneck {
  public:
-  Bottleneck(double mbps, Duration queue) : ns_per_byte_(8000 / mbps), queue_(queue) {}
+  Bottleneck(double mbps, Duration queue, SharedState* shared = nullptr)
+      : ns_per_byte_(8000 / mbps), queue_(queue), busy_until_ns_(shared != nullptr ? *shared : unshared_) {}
   /// When the packet's last byte is on the line, or nothing if the queue is full.
   std::optional<MonoTime> pass(MonoTime now, std::size_t wire_bytes);
 
  private:
   double ns_per_byte_;
   Duration queue_;
-  std::atomic<MonoTime> busy_until_{MonoTime::min()};
+  SharedState unshared_ = 0;
+  SharedState& busy_until_ns_;
 };
 
 /// One thread at a time may use a link.
 class LinkModel {
  public:
-  LinkModel(const LinkSettings& settings, std::uint64_t seed, const RouteTrouble& trouble = {});
+  LinkModel(const LinkSettings& settings, std::uint64_t seed, const RouteTrouble& trouble = {},
+            SharedState* shared = nullptr);
   LinkModel(const LinkModel&) = delete;
   LinkModel& operator=(const LinkModel&) = delete;
 
@@ -55,6 +61,12 @@ class LinkModel {
   Fate carry(MonoTime now, MonoTime zero, std::size_t payload_bytes, OwnLoss own_loss = OwnLoss::kKept);
   /// Whether any event is in force, or any of one kind. Any thread may ask.
   bool suffers(MonoTime now, MonoTime zero, std::optional<NetworkEvent::Kind> kind = {}) const;
+
+  /// With shared state, these go round a batch, so that all who use the link make one series of draws and
+  /// have the same runs of loss. Nobody waits: one who comes between them skips the draws that this batch may
+  /// make.
+  void borrow_draws();
+  void return_draws();
 
   const LinkSettings& settings() const { return settings_; }
 
@@ -90,6 +102,8 @@ class LinkModel {
   RouteTrouble trouble_;
   std::vector<Effect> effects_;
   Conditions conditions_;
+  SharedState* shared_;
+  std::int64_t borrowed_ = 0;
 };
 
 }  // namespace framelock

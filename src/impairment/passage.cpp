@@ -11,6 +11,23 @@ Passage::Passage(MonoTime now, MonoTime zero, MachinePort* out, LinkModel* link,
     return &port->model;
   };
   stages_ = {enter(out, out_turn_), link, enter(in, in_turn_)};
+  for (LinkModel* stage : stages_) {
+    if (stage != nullptr) stage->borrow_draws();
+  }
+}
+
+Passage::~Passage() {
+  for (LinkModel* stage : stages_) {
+    if (stage != nullptr) stage->return_draws();
+  }
+}
+
+bool Passage::keeps_order() const {
+  using enum NetworkEvent::Kind;
+  return std::ranges::none_of(stages_, [&](const LinkModel* stage) {
+    const auto suffers = [&](NetworkEvent::Kind kind) { return stage->suffers(now_, zero_, kind); };
+    return stage != nullptr && std::ranges::any_of(std::array{kJitter, kDelay, kLimit}, suffers);
+  });
 }
 
 Fate Passage::carry(std::size_t payload_bytes) {

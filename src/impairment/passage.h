@@ -21,9 +21,15 @@ class Passage {
   /// Any of the three may be null, and then does nothing.
   Passage(MonoTime now, MonoTime zero, MachinePort* out, LinkModel* link, MachinePort* in);
   static Passage isolated() { return {}; }
+  Passage(const Passage&) = delete;
+  Passage& operator=(const Passage&) = delete;
+  ~Passage();
 
   /// Each stage judges a packet as of its sending, so that a port's queue sees its packets in order.
   Fate carry(std::size_t payload_bytes);
+  /// Whether no event holds packets up, so that these arrive together, and none that is sent later passes
+  /// them.
+  bool keeps_order() const;
 
  private:
   Passage() : isolated_(true) {}

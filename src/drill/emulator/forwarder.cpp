@@ -12,13 +12,6 @@ constexpr int kFrontsInTurn = 64;
 constexpr int kBatchesInTurn = 8;
 constexpr std::size_t kMaxStoreBytes = std::size_t{4} << 30;
 
-void tally(TrafficCounters& counters, const Fate& fate, std::size_t payload_bytes) {
-  counters.bytes += payload_bytes + kIpUdpHeaderBytes;
-  counters.packets[static_cast<std::size_t>(fate.drop)] += 1;
-  counters.duplicated += fate.copies > 1 ? 1 : 0;
-  counters.corrupted += fate.corrupt_mask != 0 ? 1 : 0;
-}
-
 void forge(MutableBytes& bytes, Chance& chance) {
   const std::size_t place = chance.below(bytes.size());
   const auto change = [&](std::uint8_t& byte) { byte ^= static_cast<std::uint8_t>(1 + chance.below(255)); };
@@ -97,7 +90,7 @@ void Forwarder::carry(const Front& from, const Front& to, const Front::Arrival& 
     const MutableBytes packet = rest.first(std::min(arrival.packet_bytes, rest.size()));
     rest = rest.subspan(packet.size());
     const Fate fate = passage.carry(packet.size());
-    if (link != nullptr && arrival.at >= zero) tally(link->counters, fate, packet.size());
+    if (link != nullptr && arrival.at >= zero) link->counters.add(fate, packet.size());
     if (fate.corrupt_mask != 0) packet[fate.corrupt_at] ^= fate.corrupt_mask;
     for (const MonoTime due : std::span(fate.arrivals).first(fate.copies)) {
       const HeldParcel parcel{&from, &to, packet, arrival.packet_bytes, due};

@@ -54,6 +54,12 @@ struct TrafficCounters {
   std::uint64_t corrupted = 0;
 
   std::uint64_t count(Drop drop) const { return packets.at(static_cast<std::size_t>(drop)); }
+  void add(const Fate& fate, std::size_t payload_bytes) {
+    bytes += payload_bytes + kIpUdpHeaderBytes;
+    packets[static_cast<std::size_t>(fate.drop)] += 1;
+    duplicated += fate.copies > 1 ? 1 : 0;
+    corrupted += fate.corrupt_mask != 0 ? 1 : 0;
+  }
 };
 
 struct EmulatorReport {
@@ -72,6 +78,16 @@ struct EmulatorReport {
   Duration late_max{};
   int threads = 0;
   bool real_time = false;  ///< Whether they had the right to real-time priority.
+
+  void add(const EmulatorPlan& plan, const TrafficCounters& link) {
+    const auto is_hub = [&](Id site) {
+      return std::ranges::any_of(plan.nodes,
+                                 [&](const EmulatedNode& node) { return node.at_hub && node.site == site; });
+    };
+    if (link.bytes == 0) return;
+    links.push_back(link);
+    if (is_hub(link.name.to)) (is_hub(link.name.from) ? hub_bytes : wan_bytes) += link.bytes;
+  }
 };
 
 }  // namespace framelock

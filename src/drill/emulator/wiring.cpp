@@ -1,7 +1,5 @@
 #include "drill/emulator/wiring.h"
 
-#include <set>
-
 namespace framelock {
 
 Wiring::Wiring(const EmulatorPlan& plan) : plan_(plan), network_(plan.network) {
@@ -35,17 +33,9 @@ SharedLink* Wiring::link(const Front& from, const Front& to) {
 }
 
 void Wiring::count(EmulatorReport& report) {
-  std::set<Id> hubs;
-  for (const EmulatedNode& node : plan_.nodes) {
-    if (node.at_hub) hubs.insert(node.site);
-  }
   for (SharedLink& link : links_) {
-    const LinkName& name = link.counters.name;
     const std::lock_guard turn(link.turn);
-    if (link.counters.bytes == 0) continue;
-    report.links.push_back(link.counters);
-    if (!hubs.contains(name.to)) continue;
-    (hubs.contains(name.from) ? report.hub_bytes : report.wan_bytes) += link.counters.bytes;
+    report.add(plan_, link.counters);
   }
   for (const Front& front : fronts_) report.emulator_dropped += front.socket().kernel_drops();
 }

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "drill/link_layer/link_layer.h"
 #include "io/descriptor.h"
 
 namespace framelock {
@@ -51,6 +52,14 @@ void FaultLayer::after_packets(std::size_t packets) const {
   const MonoTime began = now();
   std::this_thread::sleep_for(owed);
   owed -= now() - began;
+}
+
+void FaultLayer::join_links() {
+  if (const int board = faults_->link_board; board != 0) links_ = std::make_shared<drill::LinkLayer>(board);
+}
+
+std::shared_ptr<SocketLayer> FaultLayer::layer_under(const Address& bind) const {
+  return links_ ? links_->under(bind) : nullptr;
 }
 
 bool FaultLayer::camera_off(Id camera) const {

@@ -1,5 +1,5 @@
-// The platform of a node in a drill: the real one, with its clocks, threads and disk broken as the drill
-// says.
+// The platform of a node in a drill: the real one, with its clocks, threads, links and disk broken as the
+// drill says.
 #pragma once
 
 #include <array>
@@ -12,6 +12,10 @@
 
 namespace framelock {
 
+namespace drill {
+class LinkLayer;
+}  // namespace drill
+
 /// Shared between a drill and one node through a mapped file. All zeros means no fault.
 struct Faults {
   /// Both clocks run this much fast, the wall clock since `drift_origin_ns` (true time). Set before the
@@ -23,6 +27,8 @@ struct Faults {
   std::atomic<std::int64_t> packet_extra_ns;
   std::atomic<bool> disk_full;
   std::array<std::atomic<Id>, 256> cameras_off;
+  /// The handle of the link emulator's Board, if that is a layer in the nodes. Set before the start.
+  std::atomic<int> link_board;
 };
 
 /// The machine's own clock as TAI, which no fault touches.
@@ -36,15 +42,19 @@ class FaultLayer final : public Platform {
   explicit FaultLayer(const std::filesystem::path& file);
 
   Faults& faults() const { return *faults_; }
+  /// For the node's own process, before it opens a socket.
+  void join_links();
 
   MonoTime now() const override;
   ShowTime wall() const override;
   void before_sync() const override;
   void after_packets(std::size_t packets) const override;
+  std::shared_ptr<SocketLayer> layer_under(const Address& bind) const override;
   bool camera_off(Id camera) const;
 
  private:
   std::shared_ptr<Faults> faults_;
+  std::shared_ptr<drill::LinkLayer> links_;
 };
 
 }  // namespace framelock

@@ -9,7 +9,8 @@ namespace framelock::drill {
 Instruments instruments_for(const std::filesystem::path& record_file,
                             const std::filesystem::path& faults_file) {
   if (record_file.empty() && faults_file.empty()) return {};
-  const FaultLayer faults = faults_file.empty() ? FaultLayer() : FaultLayer(faults_file);
+  FaultLayer faults = faults_file.empty() ? FaultLayer() : FaultLayer(faults_file);
+  faults.join_links();
   Probes probes{.true_time = true_time,
                 .now = [faults] { return faults.now(); },
                 .is_camera_off = [faults](Id camera) { return faults.camera_off(camera); }};

@@ -30,7 +30,7 @@ void deal_cores(const Drill& drill, std::map<std::string, Machine>& machines) {
 
 }  // namespace
 
-Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folder)
+Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folder, int link_board)
     : drill_(drill), staging_(staging), folder_(folder), lineup_(staging.opening()) {
   write_private_file(folder.show_file(), staging.show_text(lineup_));
   show_ = load_show(folder.show_file());
@@ -43,6 +43,7 @@ Cluster::Cluster(const Drill& drill, const Staging& staging, const Folder& folde
     if (!show_->nodes.contains(id)) machines_.at(node.name).kill(false);
     const SiteSpec& site = drill.site_of(node);
     faults.wall_offset_ns = site.clock_offset.count();
+    faults.link_board = link_board;
     faults.drift_ppb = std::llround(site.clock_drift_ppm * 1000);
     faults.drift_origin_ns = true_time().time_since_epoch().count();
   }

@@ -10,7 +10,7 @@ namespace framelock::drill {
 class Cluster {
  public:
   /// Writes the show file and the secrets. The first `tend` starts the nodes.
-  Cluster(const Drill& drill, const Staging& staging, const Folder& folder);
+  Cluster(const Drill& drill, const Staging& staging, const Folder& folder, int link_board);
 
   /// The show as it started.
   const Show& show() const { return *show_; }

@@ -63,7 +63,7 @@ void Machine::start() {
   // A child has the cores of the thread that starts it.
   const std::vector<int> own_cores = usable_cores();
   if (!cores_.empty()) keep_to_cores(cores_, pthread_self());
-  child_ = std::make_unique<Child>(command_, log_);
+  child_ = std::make_unique<Child>(command_, log_, faults().link_board.load());
   keep_to_cores(own_cores, pthread_self());
   started_ = true_time();
   ending_ = stale_ = false;

@@ -9,15 +9,18 @@ double rounded(double value) { return std::round(value * 1000) / 1000; }
 
 }  // namespace
 
-Meter::Meter(Cluster& cluster, pid_t emulator)
+Meter::Meter(Cluster& cluster, const EmulatedLinks& emulator)
     : cluster_(cluster), emulator_(emulator), first_(read()), last_(first_) {}
 
 Meter::Readings Meter::read() {
   // No node's name starts with a dot.
-  Readings readings{true_time(), {{".emulator", {"emulator", Usage::of(emulator_)}}}};
+  Readings readings{true_time(), {{".emulator", {"emulator", emulator_.own_usage()}}}};
+  auto in_layer = emulator_.times_in_nodes();
   for (auto& [name, machine] : cluster_.machines()) {
     readings.by_name[name] = {role_name(machine.node().role), machine.usage(),
                               bytes_in(machine.node().store)};
+    readings.by_name[name].usage.cpu -= in_layer[machine.node().id];
+    readings.by_name[".emulator"].usage.cpu += in_layer[machine.node().id];
   }
   return readings;
 }

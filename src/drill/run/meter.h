@@ -2,13 +2,14 @@
 
 #include "drill/report/report.h"
 #include "drill/run/cluster.h"
+#include "drill/run/links.h"
 
 namespace framelock::drill {
 
 /// What the nodes and the emulator use, from its making on.
 class Meter {
  public:
-  Meter(Cluster& cluster, pid_t emulator);
+  Meter(Cluster& cluster, const EmulatedLinks& emulator);
 
   /// Adds a point to the history, from which a long run's flatness can be judged.
   void sample();
@@ -31,7 +32,7 @@ class Meter {
   static std::pair<Report, Report> by_role(const Readings& from, const Readings& to, double Usage::*memory);
 
   Cluster& cluster_;
-  pid_t emulator_;
+  const EmulatedLinks& emulator_;
   Readings first_;
   Readings last_;
   Report history_ = Report::array();

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "access/token_file.h"
-#include "drill/emulator/process.h"
 #include "drill/faults/fault_layer.h"
 #include "drill/judge/needed_bytes.h"
 #include "drill/operators/player.h"
@@ -56,13 +55,13 @@ std::vector<Login> place_operators(const Show& show, const Script& script) {
 
 class Run {
  public:
-  Run(const Drill& drill, const Staging& staging, const Folder& folder)
+  Run(const Drill& drill, const Staging& staging, const Folder& folder, std::optional<EmulatorForm> emulator)
       : drill_(drill),
         staging_(staging),
         folder_(folder),
         show_(staging.whole_show(staging.opening())),
-        emulator_(this_program(), staging.emulator_plan(), folder.cluster() / "emulator.plan"),
-        cluster_(drill, staging, folder),
+        emulator_(staging.emulator_plan(), emulator, folder.cluster() / "emulator.plan"),
+        cluster_(drill, staging, folder, emulator_.board_handle()),
         monitor_(cluster_.show(), folder.records()) {
     judge_token_ = issue_tokens(cluster_.show(), {{"judge", {"*"}}}).front();
     Script script = write_script(drill, *show_);
@@ -79,7 +78,7 @@ class Run {
     set_urgency(Urgency::kDrill);
     await_air();
     begin();
-    Meter meter(cluster_, emulator_.pid());
+    Meter meter(cluster_, emulator_);
     play(meter);
     more_.update(meter.report());
     end();
@@ -210,7 +209,8 @@ class Run {
                    {{"p50", to_ms(network.late_p50)},
                     {"p99", to_ms(network.late_p99)},
                     {"max", to_ms(network.late_max)}}},
-                  {"meddled_packets", network.meddled}});
+                  {"meddled_packets", network.meddled},
+                  {"emulator", emulator_.is_layer() ? "layer" : "process"}});
   }
 
   bool conclude() {
@@ -245,7 +245,7 @@ class Run {
   const Staging& staging_;
   const Folder& folder_;
   ShowPtr show_;
-  EmulatorProcess emulator_;
+  EmulatedLinks emulator_;
   Cluster cluster_;
   Monitor monitor_;
   std::string judge_token_;
@@ -275,7 +275,7 @@ bool run_drill(const std::filesystem::path& file, const Overrides& overrides, co
   const Staging staging(drill, addresses);
   const Folder folder(options.out, text);
   allow_all_descriptors();  // Each operator has a socket here.
-  Run run(drill, staging, folder);
+  Run run(drill, staging, folder, options.emulator);
   if (options.watch_stalls) run.watch_stalls();
   const bool passed = run.run();
   if (options.stay) run.stay_on_air();

@@ -6,10 +6,13 @@
 
 namespace framelock::drill {
 
+enum class EmulatorForm : std::uint8_t { kProcess, kLayer };
+
 struct RunOptions {
-  std::filesystem::path out;  ///< Where the record is left.
-  bool stay = false;          ///< The show then stays on air until Ctrl-C.
-  bool watch_stalls = true;   ///< Without the watch, no stall excuses anything.
+  std::filesystem::path out;             ///< Where the record is left.
+  bool stay = false;                     ///< The show then stays on air until Ctrl-C.
+  bool watch_stalls = true;              ///< Without the watch, no stall excuses anything.
+  std::optional<EmulatorForm> emulator;  ///< By default, the layer for a large drill.
 };
 
 /// Starts the drill's cluster on this machine, and plays the file against it.

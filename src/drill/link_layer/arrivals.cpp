@@ -1,0 +1,235 @@
+#include "drill/link_layer/arrivals.h"
+
+#include <netinet/udp.h>
+#include <sys/epoll.h>
+
+namespace framelock::drill {
+namespace {
+
+using Kind = Board::Kind;
+
+/// A turn reads each path's socket, and one look serves those that it reads within this time.
+constexpr Duration kFreshLook = 50us;
+constexpr Duration kBetweenDropCounts = 200ms;
+
+}  // namespace
+
+Arrivals::Arrivals(const Board& board, std::uint32_t thread)
+    : board_(board),
+      thread_(thread),
+      doorbell_(board, thread),
+      epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create")),
+      inbox_(open_socket()) {
+  watch_for(doorbell_.fd(), EPOLLIN, &doorbell_);
+  watch_for(inbox_.fd(), EPOLLIN, &inbox_);
+  // An earlier process's lines have gone with it.
+  const Id site = board.threads()[thread].node->site;
+  for (const LinkSettings& link : board.plan().network.links) {
+    if (link.name.to == site)
+      board.number(Kind::kLine, thread, line_from(link.name.from, link.name.path)) = 0;
+  }
+  for (Path path = kLan; path <= kMaxPaths; ++path)
+    board.number(Kind::kLine, thread, line_from(site, path)) = 0;
+  doorbell_.reset(kNever);
+  board.number(Kind::kInbox, thread) = ntohs(local_address(inbox_).sin_port);
+}
+
+UdpSocket Arrivals::open_socket() const {
+  return UdpSocket(any_port_at(*board_.threads()[thread_].node), {.buffer_bytes = kWaitingBufferBytes});
+}
+
+void Arrivals::watch_for(int fd, std::uint32_t events, void* tag) const {
+  epoll_event event{.events = events, .data = {.ptr = tag}};
+  checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &event), "epoll_ctl");
+}
+
+int Arrivals::receive(Path path, int fd, std::span<mmsghdr> messages, Stopwatch& watch) {
+  PathQueue& queue = paths_[path];
+  if (queue.buffer_bytes == 0) {
+    int bytes = 0;
+    socklen_t size = sizeof bytes;
+    getsockopt(fd, SOL_SOCKET, SO_RCVBUF, &bytes, &size);
+    queue.buffer_bytes = bytes;
+  }
+  const MonoTime now = watch.lap_began();
+  if (now - looked_ > kFreshLook || (!has_rung_ && now >= doorbell_.time())) look(watch);
+
+  std::size_t count = 0;
+  while (count < messages.size() && !queue.waiting.empty() && queue.waiting.top().waybill.due <= looked_) {
+    const Waiting arrival = queue.waiting.top();
+    queue.waiting.pop();
+    if (had_room(queue, arrival)) {
+      auto& [message, bytes] = messages[count++];
+      bytes = hand_over(arrival, {message.msg_iov, message.msg_iovlen}, watch);
+      message.msg_flags = bytes < arrival.bytes ? MSG_TRUNC : 0;
+      describe(arrival, message);
+    } else {
+      hand_over(arrival, {}, watch);
+      ++queue.drops;
+      has_overflowed_ = true;
+    }
+    if (arrival.line != nullptr) look_at(*arrival.line);
+  }
+  if (has_rung_ && next_due() > looked_) rest(watch);
+  return static_cast<int>(count);
+}
+
+void Arrivals::look(Stopwatch& watch) {
+  watch.lap();
+  looked_ = watch.lap_began();
+  has_rung_ = looked_ >= doorbell_.time();
+  std::array<epoll_event, 64> events;
+  for (std::size_t count = events.size(); count == events.size();) {
+    count = std::max(epoll_wait(epoll_.get(), events.data(), events.size(), 0), 0);
+    for (const epoll_event& event : std::span(events).first(count)) {
+      if (event.data.ptr == &doorbell_) {
+        has_rung_ = true;
+      } else if (event.data.ptr == &inbox_) {
+        empty_inbox(watch);
+      } else if (Line& line = *static_cast<Line*>(event.data.ptr); !line.is_head_known) {
+        look_at(line);
+      }
+    }
+  }
+}
+
+void Arrivals::look_at(Line& line) {
+  for (Waybill waybill;; recv(line.socket.fd(), nullptr, 0, 0)) {
+    const ssize_t bytes = recv(line.socket.fd(), &waybill, sizeof waybill, MSG_PEEK | MSG_TRUNC);
+    line.is_head_known = bytes >= 0;
+    if (!line.is_head_known) return;
+    if (is_ours(waybill, bytes) && waybill.holds == 0)
+      return paths_[waybill.path].waiting.push(
+          {.waybill = waybill, .bytes = bytes - sizeof waybill, .line = &line});
+  }
+}
+
+void Arrivals::empty_inbox(Stopwatch& watch) {
+  std::array<iovec, kParcelsAtOnce> rooms;
+  std::array<mmsghdr, kParcelsAtOnce> messages;
+  for (std::size_t at = 0; at < messages.size(); ++at) {
+    rooms[at] = {&inbox_space_[at * kMaxParcelBytes], kMaxParcelBytes};
+    messages[at] = {{.msg_iov = &rooms[at], .msg_iovlen = 1}};
+  }
+  for (int count = messages.size(); count == std::ssize(messages);) {
+    count =
+        watch.leave_out([&] { return recvmmsg(inbox_.fd(), messages.data(), messages.size(), 0, nullptr); });
+    for (int at = 0; at < count; ++at) {
+      hold({static_cast<const std::uint8_t*>(rooms[at].iov_base), messages[at].msg_len});
+      watch.lap();
+    }
+  }
+}
+
+void Arrivals::hold(Bytes parcel) {
+  Waiting whole;
+  Waybill& waybill = whole.waybill;
+  std::memcpy(&waybill, parcel.data(), sizeof waybill);
+  if (!is_ours(waybill, parcel.size())) return;
+  if (waybill.wants_line) open_line(waybill);
+  const Bytes holds = parcel.last(waybill.holds * sizeof(Hold));
+  whole.parcel = std::make_shared<const Buffer>(parcel.begin() + sizeof waybill, holds.begin());
+  whole.bytes = whole.parcel->size();
+  auto& waiting = paths_[waybill.path].waiting;
+  if (holds.empty()) return waiting.push(std::move(whole));
+
+  const auto hold_of = [&](std::size_t packet) {
+    Hold::rep hold = 0;
+    std::memcpy(&hold, &holds[packet * sizeof hold], sizeof hold);
+    return Hold(hold);
+  };
+  for (std::size_t first = 0, end = 1; first < waybill.holds; first = end++) {
+    while (end < waybill.holds && hold_of(end) == hold_of(first)) ++end;
+    Waiting part = whole;
+    part.waybill.due += hold_of(first);
+    part.offset = std::min(first * waybill.packet_bytes, whole.bytes);
+    part.bytes = std::min(end * waybill.packet_bytes, whole.bytes) - part.offset;
+    waiting.push(std::move(part));
+  }
+}
+
+void Arrivals::open_line(const Waybill& waybill) {
+  const std::uint64_t name = line_from(board_.threads()[waybill.from].node->site, waybill.path);
+  if (lines_.contains(name)) return;
+  Line& line = lines_.emplace(name, Line{open_socket()}).first->second;
+  watch_for(line.socket.fd(), EPOLLIN | EPOLLET, &line);
+  board_.number(Kind::kLine, thread_, name) = ntohs(local_address(line.socket).sin_port);
+}
+
+/// The kernel may give a thread a port that another had before a restart.
+bool Arrivals::is_ours(const Waybill& waybill, std::size_t parcel_bytes) const {
+  return parcel_bytes >= sizeof waybill + waybill.holds * sizeof(Hold) && waybill.to == thread_ &&
+         waybill.from < board_.threads().size() &&
+         waybill.path < board_.threads()[waybill.from].node->paths.size();
+}
+
+/// When it arrived, the socket's buffer had all that came before it and was taken only later.
+bool Arrivals::had_room(PathQueue& queue, const Waiting& arrival) const {
+  constexpr std::size_t kBookkeepingBytes = 832;  // What Linux charges a socket for an empty packet.
+  for (; !queue.taken.empty() && queue.taken.front().first < arrival.waybill.due; queue.taken.pop_front())
+    queue.taken_bytes -= queue.taken.front().second;
+  const std::size_t bytes = arrival.bytes + kBookkeepingBytes;
+  if (queue.taken_bytes > 0 && queue.taken_bytes + bytes > queue.buffer_bytes) return false;
+  queue.taken_bytes += queue.taken.emplace_back(looked_, bytes).second;
+  return true;
+}
+
+std::size_t Arrivals::hand_over(const Waiting& arrival, std::span<const iovec> room, Stopwatch& watch) {
+  if (arrival.line == nullptr) {
+    Bytes rest = Bytes(*arrival.parcel).subspan(arrival.offset, arrival.bytes);
+    for (const iovec& piece : room) {
+      const Bytes part = rest.first(std::min(rest.size(), piece.iov_len));
+      std::ranges::copy(part, static_cast<std::uint8_t*>(piece.iov_base));
+      rest = rest.subspan(part.size());
+    }
+    return arrival.bytes - rest.size();
+  }
+  Waybill known;
+  pieces_.assign({{&known, sizeof known}});
+  pieces_.insert(pieces_.end(), room.begin(), room.end());
+  msghdr message{.msg_iov = pieces_.data(), .msg_iovlen = pieces_.size()};
+  const ssize_t bytes = watch.leave_out([&] { return recvmsg(arrival.line->socket.fd(), &message, 0); });
+  return std::max<ssize_t>(bytes, sizeof known) - sizeof known;
+}
+
+/// As the kernel would, had it come from the sender's front at its time.
+void Arrivals::describe(const Waiting& arrival, msghdr& message) const {
+  const Waybill& waybill = arrival.waybill;
+  const NodeThread& sender = board_.threads()[waybill.from];
+  const sockaddr_storage from = to_sockaddr(sender.node->paths[waybill.path].front.plus(sender.lane));
+  message.msg_namelen = sizeof(sockaddr_in);
+  std::memcpy(message.msg_name, &from, message.msg_namelen);
+  message.msg_controllen = 0;
+  const Duration since_epoch = waybill.due.time_since_epoch();
+  append_control(message, SOL_SOCKET, SCM_TIMESTAMPNS,
+                 timespec{since_epoch / 1s, (since_epoch % 1s).count()});
+  if (arrival.bytes > waybill.packet_bytes)
+    append_control(message, SOL_UDP, UDP_GRO, static_cast<int>(waybill.packet_bytes));
+}
+
+MonoTime Arrivals::next_due() const {
+  MonoTime due = kNever;
+  for (const PathQueue& queue : paths_) {
+    if (!queue.waiting.empty()) due = std::min(due, queue.waiting.top().waybill.due);
+  }
+  return due;
+}
+
+void Arrivals::rest(Stopwatch& watch) {
+  if (looked_ - drops_counted_ > kBetweenDropCounts) count_own_drops();
+  doorbell_.reset(next_due());
+  look(watch);
+  doorbell_.ring_by(next_due());
+}
+
+/// The layer's sockets are far larger than the node's. If that overflowed too, it would have lost the same.
+void Arrivals::count_own_drops() {
+  std::uint32_t drops = inbox_.kernel_drops();
+  for (const auto& [name, line] : lines_) drops += line.socket.kernel_drops();
+  if (!has_overflowed_ && drops != own_drops_) board_.number(Kind::kDropped) += drops - own_drops_;
+  own_drops_ = drops;
+  has_overflowed_ = false;
+  drops_counted_ = looked_;
+}
+
+}  // namespace framelock::drill
