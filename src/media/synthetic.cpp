@@ -93,6 +93,12 @@ GrainPtr make_synthetic(const std::shared_ptr<SymbolPool>& pool, std::uint32_t v
   return std::make_shared<const Grain>(std::move(grain));
 }
 
+SyntheticLabel read_label(const Grain& grain) {
+  Head head{};
+  if (grain.bytes >= sizeof head) std::memcpy(&head, grain.symbols.front(), sizeof head);
+  return head.label;
+}
+
 SyntheticReading read_synthetic(const Grain& grain) {
   if (grain.bytes < sizeof(Head)) return {};
   Head head{};

@@ -28,6 +28,8 @@ struct SyntheticReading {
   bool intact = false;
 };
 
+/// What it says of itself, unchecked.
+SyntheticLabel read_label(const Grain& grain);
 /// Compares every byte with what the label says it must be.
 SyntheticReading read_synthetic(const Grain& grain);
 

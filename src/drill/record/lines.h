@@ -4,6 +4,7 @@
 // less the first column. In a copy's row, the time is when it arrived, and the kind is `leased` if it was
 // sent ahead on a lease. The frame's Fingerprint follows, which is all zeros for a copy.
 //   frame,FROM,OUTPUT,FRAME,KIND,CAMERAS,NUMBERS,CAPTURED_NS,INTACT,AT_NS,AGE,BYTES,NUMBERING
+// A copy that proves not to be intact when its frame is handed on gets a second row, which says so.
 // It also writes each frame with which it tried the standby, by withholding its receipt.
 //   withheld,OUTPUT,FRAME
 // A router writes when the last packet of a picture or repeat marker has left it,

@@ -6,6 +6,19 @@
 #include "media/synthetic.h"
 
 namespace framelock::drill {
+namespace {
+
+bool read_through(const Playout& picture) {
+  return !picture.layers.empty() && std::ranges::all_of(picture.layers, [](const GrainPtr& layer) {
+    return read_synthetic(*layer).intact;
+  });
+}
+
+bool is_same_memory(const GrainPtr& one, const GrainPtr& other) {
+  return one->bytes == other->bytes && one->symbols == other->symbols;
+}
+
+}  // namespace
 
 void Recorder::on_show(const ShowPtr& show) {
   if (show == show_) return;
@@ -68,8 +81,26 @@ void Recorder::on_picture_packet(MonoTime now, const Packet& packet, FrameWindow
 }
 
 void Recorder::add_copy(Id from, Id output, const FrameSlot& slot, MonoTime arrived) {
-  add_frame(from, {output, slot.frame, false, split_layers(slot.grain())}, true_time_at(arrived),
-            is_leased(slot.version));
+  UnreadCopy copy{from,
+                  {output, slot.frame, false, split_layers(slot.grain())},
+                  true_time_at(arrived),
+                  is_leased(slot.version)};
+  add_frame(from, copy.picture, copy.at, copy.leased);
+  if (show_->outputs.contains(output)) unread_.push_back(std::move(copy));
+}
+
+void Recorder::add_handed_on(const Playout& playout, ShowTime at) {
+  if (playout.essence != Essence::kPicture) return add_frame(Id{}, playout, at, false, false);
+  const bool is_intact = !playout.repeat && read_through(playout);
+  add_frame(Id{}, playout, at, false, is_intact);
+  std::erase_if(unread_, [&](const UnreadCopy& copy) {
+    const Playout& picture = copy.picture;
+    const bool has_aired = picture.output == playout.output && picture.frame <= playout.frame;
+    if (!has_aired && window_.contains(picture.frame)) return false;
+    const bool is_read = is_intact && std::ranges::equal(picture.layers, playout.layers, is_same_memory);
+    if (!is_read && !read_through(picture)) add_frame(copy.from, picture, copy.at, copy.leased, false);
+    return true;
+  });
 }
 
 void Recorder::on_marker(MonoTime now, const PacketHeader& header) {
@@ -96,7 +127,7 @@ void Recorder::on_idle(MonoTime now) {
     if (handed_on_.empty()) break;
     for (Merger& merger : copies.mergers()) sweep_copies(now, replica, merger);
   }
-  for (const auto& [playout, at] : std::exchange(handed_on_, {})) add_frame(Id{}, playout, at);
+  for (const auto& [playout, at] : std::exchange(handed_on_, {})) add_handed_on(playout, at);
   if (probes_.write && !lines_.empty()) probes_.write(lines_);
   lines_.clear();
 }
@@ -110,14 +141,19 @@ void Recorder::sweep_copies(MonoTime now, Id from, Merger& merger) {
   });
 }
 
-Fingerprint Recorder::fingerprint(const Playout& playout) const {
+Fingerprint Recorder::fingerprint(const Playout& playout, bool is_intact) const {
   Fingerprint print;
   if (playout.essence == Essence::kPicture && playout.repeat && !playout.layers.empty())
-    print.age = static_cast<std::uint32_t>(playout.frame - read_synthetic(*playout.layers[0]).label.frame);
+    print.age = static_cast<std::uint32_t>(playout.frame - read_label(*playout.layers[0]).frame);
   if (show_->nodes.at(kit_.self).twin == Id{}) return print;
 
   Buffer bytes;
   for (const GrainPtr& layer : playout.layers) {
+    if (is_intact) {  // Its bytes follow from its label.
+      const SyntheticLabel label = read_label(*layer);
+      print.bytes = XXH32(&label, sizeof label, print.bytes);
+      continue;
+    }
     layer->copy_to(bytes);
     // A sound's header never leaves the receiver.
     const std::size_t header = playout.essence == Essence::kSound ? sizeof(SoundHeader) : 0;
@@ -128,10 +164,10 @@ Fingerprint Recorder::fingerprint(const Playout& playout) const {
   return print;
 }
 
-void Recorder::add_frame(Id from, const Playout& playout, ShowTime at, bool leased) {
+void Recorder::add_frame(Id from, const Playout& playout, ShowTime at, bool leased, bool is_intact) {
   if (!show_->output_flows.contains(playout.output) || !is_judged(playout.output))
     return;  // A reload may have removed it.
-  const Fingerprint print = from == Id{} ? fingerprint(playout) : Fingerprint{};
+  const Fingerprint print = from == Id{} ? fingerprint(playout, is_intact) : Fingerprint{};
   if (!show_->outputs.contains(playout.output)) {
     if (!probes_.write) return;
     std::optional<Evidence> heard = listener_.hear(*show_, playout.output, playout, from == Id{});
@@ -140,14 +176,13 @@ void Recorder::add_frame(Id from, const Playout& playout, ShowTime at, bool leas
                          heard ? &*heard : nullptr, at, print);
     return;
   }
-  Evidence evidence{.intact = !playout.layers.empty(), .leased = leased};
+  Evidence evidence{.intact = is_intact && !playout.layers.empty(), .leased = leased};
   for (std::size_t layer = 0; layer < playout.layers.size() && !playout.repeat; ++layer) {
-    const auto [label, intact] = read_synthetic(*playout.layers[layer]);
+    const SyntheticLabel label = read_label(*playout.layers[layer]);
     const std::string joint = layer == 0 ? "" : "+";
     evidence.cameras += joint + name_of(label.camera);
     evidence.numbers += joint + std::to_string(label.frame);
     evidence.captured_ns += joint + std::to_string(label.captured.time_since_epoch().count());
-    evidence.intact = evidence.intact && intact;
   }
   lines_ += frame_line(from == Id{} ? "" : name_of(from), name_of(playout.output), playout.frame,
                        playout.repeat ? nullptr : &evidence, at, print);

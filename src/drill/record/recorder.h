@@ -21,7 +21,8 @@ struct Probes {
 };
 
 /// At a receiver it puts each replica's copy together apart from the other's, and reads what a picture shows
-/// out of the picture itself.
+/// out of the picture itself. Reading it through is most of the cost, so a copy is read when its frame is
+/// handed on. One reading then serves both if they are the same memory.
 class Recorder final : public Observer {
  public:
   Recorder(WorkerKit& kit, Probes probes) : kit_(kit), probes_(std::move(probes)) {}
@@ -40,13 +41,22 @@ class Recorder final : public Observer {
   void on_playout(const Playout& playout) override;
 
  private:
+  /// A copy whose line has been written as if it were intact. It gets a second if it is not.
+  struct UnreadCopy {
+    Id from{};
+    Playout picture;
+    ShowTime at;
+    bool leased = false;
+  };
+
   ShowTime true_time_at(MonoTime at) const;
   /// Also of what the last reload removed, since its frames are still on their way.
   const std::string& name_of(Id id);
   /// Of pictures and sound. Data has no test signal.
   bool is_judged(Id flow) const;
-  Fingerprint fingerprint(const Playout& playout) const;
-  void add_frame(Id from, const Playout& playout, ShowTime at, bool leased = false);
+  Fingerprint fingerprint(const Playout& playout, bool is_intact) const;
+  void add_frame(Id from, const Playout& playout, ShowTime at, bool leased = false, bool is_intact = true);
+  void add_handed_on(const Playout& playout, ShowTime at);
   void add_copy(Id from, Id output, const FrameSlot& slot, MonoTime arrived);
   void sweep_copies(MonoTime now, Id from, Merger& merger);
 
@@ -66,6 +76,7 @@ class Recorder final : public Observer {
   std::map<Id, LeasedCopies> copies_;                     ///< By replica, in every version.
   std::map<std::pair<Id, Id>, FrameNumber> last_marker_;  ///< By replica and output.
   std::vector<std::pair<Playout, ShowTime>> handed_on_;
+  std::vector<UnreadCopy> unread_;
 };
 
 }  // namespace framelock::drill
