@@ -56,7 +56,8 @@ void NetworkModel::add_to_ports(const NetworkEvent& event, Id node) {
       if (!event.touches(path, direction)) continue;
       const std::uint64_t seed =
           Chance::bits_at(Chance::bits_at(node_seed, path), static_cast<std::uint64_t>(direction));
-      ports_.try_emplace({node, path, direction}, seed).first->second.model.add(event, bottleneck);
+      ports_.try_emplace({node, path, direction}, seed, shared(seed))
+          .first->second.model.add(event, bottleneck);
     }
   }
 }

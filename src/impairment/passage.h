@@ -9,7 +9,8 @@ namespace framelock {
 
 /// What events do to one direction of one path at one machine. All its peers share it, from any thread.
 struct MachinePort {
-  explicit MachinePort(std::uint64_t seed) : model({.mtu = std::numeric_limits<std::size_t>::max()}, seed) {}
+  MachinePort(std::uint64_t seed, SharedState* shared)
+      : model({.mtu = std::numeric_limits<std::size_t>::max()}, seed, {}, shared) {}
 
   std::mutex turn;
   LinkModel model;

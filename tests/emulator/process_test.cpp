@@ -1,4 +1,5 @@
-// The real process, on real sockets. A busy machine can make a packet late, so only "never early" is timed.
+// The process and the layer, on real sockets. A busy machine can make a packet late, so only "never early" is
+// timed.
 #include "drill/emulator/process.h"
 
 #include <fmt/core.h>
@@ -12,6 +13,8 @@
 #include <thread>
 
 #include "drill/emulator/front.h"
+#include "drill/link_layer/link_layer.h"
+#include "impairment/network_model.h"
 #include "io/udp.h"
 #include "time/rate.h"
 
@@ -56,10 +59,19 @@ struct Heard {
 /// A worker's port of one node.
 class End {
  public:
-  explicit End(Who who, Path path = 1) : path_(path), socket_(address_of(who, path, false).plus(1)) {}
+  explicit End(Who who, Path path = 1, drill::LinkLayer* layer = nullptr) : who_(who), path_(path) {
+    open(layer);
+  }
+
+  void open(drill::LinkLayer* layer) {
+    const Address bind = address_of(who_, path_, false).plus(1);
+    socket_.reset();
+    socket_.emplace(bind, UdpOptions{.layer = layer != nullptr ? layer->under(bind) : nullptr});
+  }
+  const UdpSocket& socket() const { return socket_.value(); }
 
   void send(Who to, Bytes bytes, std::size_t packet_bytes) {
-    ASSERT_TRUE(socket_.send({path_, address_of(to, path_, true).plus(1), bytes, packet_bytes}));
+    ASSERT_TRUE(socket().send({path_, address_of(to, path_, true).plus(1), bytes, packet_bytes}));
   }
 
   /// Sends numbered packets in batches of 20.
@@ -78,8 +90,9 @@ class End {
   /// Waits long for `expected` packets, and then briefly for any that should not come.
   std::vector<Heard> hear(std::size_t expected) {
     std::vector<Heard> heard;
-    for (pollfd ready{socket_.fd(), POLLIN}; poll(&ready, 1, heard.size() < expected ? 10'000 : 100) > 0;) {
-      socket_.receive(space_, [&](const Batch& batch, Duration age) {
+    for (pollfd ready{socket().ready_fd(), POLLIN};
+         poll(&ready, 1, heard.size() < expected ? 10'000 : 100) > 0;) {
+      socket().receive(space_, [&](const Batch& batch, Duration age) {
         const MonoTime at = emulator_time() - age;
         if (batch.bytes.empty()) heard.push_back({{}, batch.peer, at});
         batch.for_each_packet([&](Bytes packet) {
@@ -94,8 +107,9 @@ class End {
   std::vector<MonoTime> sent_at;
 
  private:
+  Who who_;
   Path path_;
-  UdpSocket socket_;
+  std::optional<UdpSocket> socket_;
   ReceiveSpace space_;
 };
 
@@ -118,8 +132,19 @@ class EmulatorTest : public testing::Test {
         plan.network.links.push_back(settings);
       }
     }
-    emulator.emplace(FRAMELOCK_PROGRAM, plan, plan_file);
+    emulate();
   }
+
+  void emulate() {
+    if (!is_layer) {
+      emulator.emplace(FRAMELOCK_PROGRAM, plan, plan_file);
+      return;
+    }
+    layer = std::make_unique<drill::LinkLayer>(board.emplace(plan).handle());
+    for (End* end : {&venue, &router}) end->open(layer.get());
+  }
+  EmulatorReport report() { return is_layer ? board->report() : emulator->report(); }
+  EmulatorReport finish() { return is_layer ? board->report() : emulator->finish(); }
 
   void start(LinkSettings settings, std::vector<NetworkEvent> events = {}) {
     launch(settings, std::move(events));
@@ -127,6 +152,7 @@ class EmulatorTest : public testing::Test {
   }
 
   void set_zero() {
+    if (is_layer) return board->start(emulator_time());
     emulator->start(ShowTime(emulator_time().time_since_epoch() + tai_ahead_of_utc()));
     emulator->report();
   }
@@ -134,7 +160,7 @@ class EmulatorTest : public testing::Test {
   /// The only used link's counters, once all that was sent has reached the emulator.
   TrafficCounters settled(std::uint64_t sent) {
     for (const MonoTime deadline = emulator_time() + 10s; emulator_time() < deadline; poll(nullptr, 0, 5)) {
-      for (const TrafficCounters& link : emulator->report().links) {
+      for (const TrafficCounters& link : report().links) {
         if (std::accumulate(link.packets.begin(), link.packets.end(), std::uint64_t{}) == sent) return link;
       }
     }
@@ -148,16 +174,38 @@ class EmulatorTest : public testing::Test {
   EmulatorPlan plan;
   std::filesystem::path plan_file = testing::TempDir() + fmt::format("emulator-{}.plan", getpid());
   std::optional<EmulatorProcess> emulator;
+  bool is_layer = false;
+  std::optional<drill::Board> board;
+  std::unique_ptr<drill::LinkLayer> layer;
   End venue{kVenue};
   End router{kRouter};
 };
+
+class LinkLayerTest : public EmulatorTest {
+ protected:
+  void SetUp() override {
+    is_layer = true;
+    const EmulatedNode node{.paths = {{address_of(kVenue, 1, true)}}};
+    if (const std::string obstacle = drill::why_no_layer({.nodes = {node}}); !obstacle.empty())
+      GTEST_SKIP() << obstacle;
+  }
+};
+
+class EitherForm : public LinkLayerTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) LinkLayerTest::SetUp();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Emulator, EitherForm, testing::Bool(),
+                         [](const auto& form) { return form.param ? "Layer" : "Process"; });
 
 bool in_order(const std::vector<Heard>& heard) {
   return std::is_sorted(heard.begin(), heard.end(),
                         [](const Heard& a, const Heard& b) { return a.number() < b.number(); });
 }
 
-TEST_F(EmulatorTest, DeliversInOrderNeverEarlyAndCountsExactlyWhatItDid) {
+TEST_P(EitherForm, DeliversInOrderNeverEarlyAndCountsExactlyWhatItDid) {
   start({.delay = 30ms, .jitter = 5ms, .loss = 0.1, .loss_burst = 4});
   venue.send_numbers(kRouter, 1000);
   const TrafficCounters link = settled(1000);
@@ -172,23 +220,23 @@ TEST_F(EmulatorTest, DeliversInOrderNeverEarlyAndCountsExactlyWhatItDid) {
     ASSERT_GE(packet.at - venue.sent_at.at(packet.number()), 30ms);
     ASSERT_EQ(packet.from, address_of(kVenue, 1, true).plus(1));
   }
-  const EmulatorReport report = emulator->finish();
+  const EmulatorReport report = finish();
   EXPECT_EQ(report.wan_bytes, 1000 * (kPacketBytes + 28));
   EXPECT_EQ(report.hub_bytes + report.emulator_dropped + report.strays, 0);
-  EXPECT_GT(report.late_max, 0ns);
+  EXPECT_EQ(report.late_max > 0ns, !is_layer);
 }
 
-TEST_F(EmulatorTest, DelaysWhatOneMachineGetsOnItsLan) {
+TEST_P(EitherForm, DelaysWhatOneMachineGetsOnItsLan) {
   start({}, {{.kind = Kind::kDelay, .extra = 30ms, .nodes = {id(kRouter)}, .inbound = true}});
-  End sick(kRouter, kLan);
-  End neighbour(kNeighbour, kLan);
+  End sick(kRouter, kLan, layer.get());
+  End neighbour(kNeighbour, kLan, layer.get());
   neighbour.send_numbers(kRouter, 100);
   const auto heard = sick.hear(100);
   ASSERT_EQ(heard.size(), 100);
   for (const Heard& packet : heard) ASSERT_GE(packet.at - neighbour.sent_at.at(packet.number()), 30ms);
 }
 
-TEST_F(EmulatorTest, CountsBytesByDirectionFromTheZeroOn) {
+TEST_P(EitherForm, CountsBytesByDirectionFromTheZeroOn) {
   launch({}, {{.kind = Kind::kCut, .site = kFarHubSite}});
   End far(kFarRouter);
   router.send_numbers(kFarRouter, 20);
@@ -199,12 +247,12 @@ TEST_F(EmulatorTest, CountsBytesByDirectionFromTheZeroOn) {
   EXPECT_EQ(venue.hear(20).size(), 20);
   EXPECT_EQ(settled(40).count(Drop::kCut), 40);
   EXPECT_TRUE(far.hear(0).empty());
-  const EmulatorReport report = emulator->finish();
+  const EmulatorReport report = finish();
   EXPECT_EQ(report.hub_bytes, 40 * (kPacketBytes + 28));
   EXPECT_EQ(report.wan_bytes, 0);
 }
 
-TEST_F(EmulatorTest, KeepsTheEdgesOfPacketsOfEverySize) {
+TEST_P(EitherForm, KeepsTheEdgesOfPacketsOfEverySize) {
   start({.delay = 5ms, .mtu = 1400});
   std::vector<Buffer> expected;
   for (const std::size_t size : {100, 100, 40, 100, 0, 0, 1, 1372, 1373, 1372, 100}) {
@@ -221,7 +269,7 @@ TEST_F(EmulatorTest, KeepsTheEdgesOfPacketsOfEverySize) {
   EXPECT_EQ(heard, expected);
 }
 
-TEST_F(EmulatorTest, ReordersAndDuplicatesPacketsInsideABatch) {
+TEST_P(EitherForm, ReordersAndDuplicatesPacketsInsideABatch) {
   start({}, {{.kind = Kind::kJitter, .site = kHubSite, .extra = 100ms},
              {.kind = Kind::kDuplicate, .site = kHubSite, .share = 0.2}});
   venue.send_numbers(kRouter, 100);
@@ -236,7 +284,7 @@ TEST_F(EmulatorTest, ReordersAndDuplicatesPacketsInsideABatch) {
   EXPECT_FALSE(in_order(first_batch));
 }
 
-TEST_F(EmulatorTest, CorruptsExactlyThePacketsThatItCounts) {
+TEST_P(EitherForm, CorruptsExactlyThePacketsThatItCounts) {
   start({}, {{.kind = Kind::kCorrupt, .site = kHubSite, .share = 0.2}});
   venue.send_numbers(kRouter, 200);
   const auto heard = router.hear(200);
@@ -245,7 +293,7 @@ TEST_F(EmulatorTest, CorruptsExactlyThePacketsThatItCounts) {
   EXPECT_LT(intact, 200);
 }
 
-TEST_F(EmulatorTest, ALimitSpacesABatchOut) {
+TEST_P(EitherForm, ALimitSpacesABatchOut) {
   start({},
         {{.kind = Kind::kLimit, .site = kVenueSite, .mbps = 1.824, .queue = 9500us}});  // A packet each ms.
   venue.send_numbers(kRouter, 20);
@@ -255,10 +303,10 @@ TEST_F(EmulatorTest, ALimitSpacesABatchOut) {
   EXPECT_EQ(settled(20).count(Drop::kQueueFull), 10);
 }
 
-TEST_F(EmulatorTest, IsolatesANodeOnItsLanToo) {
+TEST_P(EitherForm, IsolatesANodeOnItsLanToo) {
   launch({}, {{.kind = Kind::kIsolate, .nodes = {id(kRouter)}}});
-  End inside(kRouter, kLan);
-  End neighbour(kNeighbour, kLan);
+  End inside(kRouter, kLan, layer.get());
+  End neighbour(kNeighbour, kLan, layer.get());
   inside.send_numbers(kNeighbour, 20);
   EXPECT_EQ(neighbour.hear(20).size(), 20);
   set_zero();
@@ -267,6 +315,113 @@ TEST_F(EmulatorTest, IsolatesANodeOnItsLanToo) {
   venue.send_numbers(kRouter, 20);
   EXPECT_EQ(settled(20).count(Drop::kIsolated), 20);
   EXPECT_EQ(neighbour.hear(0).size() + inside.hear(0).size() + router.hear(0).size(), 0);
+}
+
+/// A batch of full size, whose packets are numbered from `first`.
+constexpr std::size_t kFullBytes = 1452;
+constexpr std::uint32_t kFullPackets = 45;
+Buffer full_batch(std::uint32_t first) {
+  Buffer batch;
+  for (std::uint32_t number = first; number < first + kFullPackets; ++number)
+    std::ranges::copy(packet_of(number, kFullBytes), std::back_inserter(batch));
+  return batch;
+}
+
+TEST_P(EitherForm, GivesTwoSendersOnOneLinkTheModelsOwnSeriesOfFates) {
+  start({.delay = 10ms, .loss = 0.1, .loss_burst = 8},
+        {{.kind = Kind::kDuplicate, .site = kHubSite, .share = 0.1},
+         {.kind = Kind::kCorrupt, .share = 0.1, .nodes = {id(kVenue)}, .inbound = true}});
+  End neighbour(kNeighbour, 1, layer.get());
+  NetworkModel model(plan.network);
+  model.start({});
+  std::multiset<Buffer> expected;
+  for (std::uint32_t batch = 0; batch < 20; ++batch) {
+    (batch % 2 == 0 ? router : neighbour).send(kVenue, full_batch(batch * kFullPackets), kFullBytes);
+    Passage passage = model.passage({}, id(kRouter), id(kVenue), 1, model.link({kHubSite, kVenueSite}));
+    for (std::uint32_t place = 0; place < kFullPackets; ++place) {
+      const Fate fate = passage.carry(kFullBytes);
+      Buffer packet = packet_of(batch * kFullPackets + place, kFullBytes);
+      packet[fate.corrupt_at] ^= fate.corrupt_mask;
+      for (int copy = 0; copy < fate.copies; ++copy) expected.insert(packet);
+    }
+  }
+  std::multiset<Buffer> heard;
+  for (const Heard& packet : venue.hear(expected.size())) heard.insert(packet.bytes);
+  EXPECT_TRUE(heard == expected);
+}
+
+TEST_P(EitherForm, TwoSendersShareALimitsQueue) {
+  start({}, {{.kind = Kind::kLimit, .site = kHubSite, .mbps = 1.824e-4, .queue = 90s}});  // A packet in 10 s.
+  router.send_numbers(kVenue, 20);
+  End(kNeighbour, 1, layer.get()).send_numbers(kVenue, 20);
+  EXPECT_EQ(settled(40).count(Drop::kQueueFull), 30);
+}
+
+TEST_P(EitherForm, LargeBatchesAreNeverEarlyAndPassThoseThatAStepStillHolds) {
+  launch({.delay = 20ms}, {{.kind = Kind::kDelay, .lasts = 1s, .site = kHubSite, .extra = 3s}});
+  venue.send(kRouter, full_batch(0), kFullBytes);
+  ASSERT_EQ(router.hear(kFullPackets).size(), kFullPackets);
+  set_zero();
+  venue.send(kRouter, full_batch(2 * kFullPackets), kFullBytes);
+  std::this_thread::sleep_for(1s);
+  const MonoTime sent = emulator_time();
+  for (const std::uint32_t first : {0U, kFullPackets}) venue.send(kRouter, full_batch(first), kFullBytes);
+  pollfd ready{router.socket().ready_fd(), POLLIN};
+  poll(&ready, 1, 10'000);
+  EXPECT_GE(emulator_time() - sent, 20ms);
+  const auto heard = router.hear(std::size_t{3} * kFullPackets);
+  ASSERT_EQ(heard.size(), 3 * kFullPackets);
+  for (std::uint32_t number = 0; number < heard.size(); ++number)
+    ASSERT_EQ(heard[number].bytes, packet_of(number, kFullBytes));
+}
+
+TEST_F(LinkLayerTest, WhatADeadSenderHadSentStillArrives) {
+  start({.delay = 200ms});
+  const pid_t sender = fork();
+  if (sender == 0) {
+    venue.send_numbers(kRouter, 100);
+    raise(SIGKILL);
+  }
+  waitpid(sender, nullptr, 0);
+  EXPECT_EQ(router.hear(100).size(), 100);
+}
+
+TEST_F(LinkLayerTest, ANodeThatAsksEarlyGetsNothing) {
+  start({.delay = 100s});
+  ReceiveSpace space;
+  for (int batch = 0; batch < 3; ++batch) {
+    venue.send(kRouter, full_batch(0), kFullBytes);
+    std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(router.socket().receive(space, [](const Batch&, Duration) {}), 0);
+  }
+}
+
+TEST_F(LinkLayerTest, APausedNodeKeepsAsMuchAsItsOwnSocketWould) {
+  start({.delay = 5ms});
+  constexpr std::uint32_t kBatches = 200;
+  End bare(kFarRouter);
+  const UdpSocket direct(address_of(9, 1, false));
+  for (std::uint32_t batch = 0; batch < kBatches; ++batch) {
+    const Buffer bytes = full_batch(batch * kFullPackets);
+    venue.send(kRouter, bytes, kFullBytes);
+    direct.send({1, address_of(kFarRouter, 1, false).plus(1), bytes, kFullBytes});
+  }
+  std::this_thread::sleep_for(10ms);
+  const auto heard = router.hear(1);
+  EXPECT_GT(bare.socket().kernel_drops(), 50);
+  EXPECT_NEAR(router.socket().kernel_drops(), bare.socket().kernel_drops(), 2);
+  ASSERT_EQ(heard.size(), (kBatches - router.socket().kernel_drops()) * kFullPackets);
+  EXPECT_EQ(heard.back().number(), heard.size() - 1);
+  EXPECT_EQ(finish().emulator_dropped, 0);
+}
+
+TEST_F(LinkLayerTest, ANodeThatStartsAgainIsReachedAgain) {
+  start({.delay = 5ms});
+  for (int batch = 0; batch < 4; ++batch) {
+    if (batch == 2) router.open(layer.get());
+    venue.send(kRouter, full_batch(0), kFullBytes);
+    EXPECT_EQ(router.hear(kFullPackets).size(), kFullPackets);
+  }
 }
 
 TEST_F(EmulatorTest, SendsEachPacketAloneWithoutGso) {
