@@ -9,7 +9,8 @@ namespace framelock {
 
 /// What events do to one direction of one path at one machine. All its peers share it, from any thread.
 struct MachinePort {
-  explicit MachinePort(std::uint64_t seed) : model({.mtu = std::numeric_limits<std::size_t>::max()}, seed) {}
+  MachinePort(std::uint64_t seed, SharedState* shared)
+      : model({.mtu = std::numeric_limits<std::size_t>::max()}, seed, {}, shared) {}
 
   std::mutex turn;
   LinkModel model;
@@ -21,9 +22,15 @@ class Passage {
   /// Any of the three may be null, and then does nothing.
   Passage(MonoTime now, MonoTime zero, MachinePort* out, LinkModel* link, MachinePort* in);
   static Passage isolated() { return {}; }
+  Passage(const Passage&) = delete;
+  Passage& operator=(const Passage&) = delete;
+  ~Passage();
 
   /// Each stage judges a packet as of its sending, so that a port's queue sees its packets in order.
   Fate carry(std::size_t payload_bytes);
+  /// Whether no event holds packets up, so that these arrive together, and none that is sent later passes
+  /// them.
+  bool keeps_order() const;
 
  private:
   Passage() : isolated_(true) {}

@@ -45,6 +45,14 @@ std::string describe(const Hearing& hearing, const Switch& take) {
                      take.reason.empty() ? "" : ": ", take.reason);
 }
 
+/// A stall excuses no switch, but whoever traces a slow one should know of it.
+std::string describe_slow(const Hearing& hearing, const Switch& take) {
+  const Duration stalled =
+      time_covered({take.pressed, take.answered.value_or(take.pressed)}, hearing.record.stalls);
+  return describe(hearing, take) +
+         (stalled > 0ns ? fmt::format(", amid {:.0f} ms of stalls", to_ms(stalled)) : "");
+}
+
 /// Whether a switch other than `take` was acknowledged for that frame of one of its outputs.
 bool is_taken(const Hearing& hearing, const Switch& take, FrameNumber frame) {
   return std::ranges::any_of(take.changes, [&](const auto& change) {
@@ -101,58 +109,60 @@ FrameNumber head_of_queue(const Hearing& hearing, const Switch& take) {
   }
 }
 
-/// How long after its frame was due an acknowledgement came, less the host's stalls and slow syncs in that
-/// time.
-Duration own_lateness(const Record& record, Span due_to_answer) {
-  std::vector<Span> excuses = record.stalls;
-  excuses.insert(excuses.end(), record.slow_syncs.begin(), record.slow_syncs.end());
-  return due_to_answer.end - due_to_answer.begin - time_covered(due_to_answer, merged(std::move(excuses)));
+CutReach reach_of(const Hearing& hearing, const Switch& take) {
+  std::set<Id> hubs;
+  if (const NodeConfig* desk = lookup(hearing.show.nodes, take.desk)) hubs.insert(desk->site);
+  for (const Id router : hearing.production_of(first_output(take)).routers)
+    hubs.insert(hearing.show.nodes.at(router).site);
+  if (hubs.size() == 1 && take.warm) return kLocalCut;
+  std::set<std::string> continents;
+  for (const auto& [hub, continent] : hearing.terms.continents) {
+    if (hubs.contains(hub)) continents.insert(continent);
+  }
+  return continents.size() > 1 ? kCutAcrossContinents : kCutInContinent;
 }
 
-bool was_answered_in_time(Hearing& hearing, const Switch& take) {
-  const ShowTime due = hearing.due(first_output(take), take.frame);
-  if (take.answered <= due + kAnswerWithin) return true;
-  const bool is_excused = own_lateness(hearing.record, {due, *take.answered}) <= kAnswerWithin;
-  hearing.verdict.stalled_switches += is_excused ? 1 : 0;
-  return is_excused;
-}
-
-/// `cut` less the host's stalls between the press and the answer, by which its frame had been chosen. No disk
-/// is on the way to a cut, so a slow sync excuses nothing.
-Duration own_cut_time(const Record& record, const Switch& take, Duration cut) {
-  const ShowTime chosen_by = std::min(take.pressed + cut, take.answered.value_or(kEndOfTime));
-  return cut - time_covered({take.pressed, chosen_by}, record.stalls);
-}
-
-void measure_cuts(Hearing& hearing) {
-  const Duration max_cut = hearing.terms.expect.max_cut;
-  std::vector<Duration> waits;
-  std::vector<Duration> cuts;
-  std::vector<Duration> own_cuts;
-  std::map<std::string, std::vector<Duration>> unqueued;
+/// The times from press to cut of some switches.
+struct CutTimes {
+  std::vector<Duration> times;
   const Switch* slowest = nullptr;
   Duration longest{};
+
+  void add(const Switch& take, Duration time) {
+    times.push_back(time);
+    if (time >= longest) std::tie(slowest, longest) = std::pair(&take, time);
+  }
+  void hold_to(Hearing& hearing, std::string_view key, Duration limit) const {
+    const Duration p99 = Spread::of(times).p99;
+    if (slowest == nullptr || p99 <= limit) return;
+    hearing.verdict.checks[kExpected].fail(
+        "press to cut is {:.1f} ms at p99, over {} = {}; the slowest took {:.1f}: {}", to_ms(p99), key,
+        to_ms(limit), to_ms(longest), describe_slow(hearing, *slowest));
+  }
+};
+
+void measure_cuts(Hearing& hearing) {
+  std::vector<Duration> waits;
+  CutTimes cuts;
+  std::map<CutReach, CutTimes> by_reach;
+  std::map<std::string, std::vector<Duration>> unqueued;
   for (const Switch& take : hearing.record.switches) {
     if (take.result != Result::kAck || take.exact || !counts(hearing, take)) continue;
     const FrameNumber head = head_of_queue(hearing, take);
     const Duration cut = std::max<Duration>(0ms, hearing.due(first_output(take), head) - take.pressed);
-    cuts.push_back(cut);
+    cuts.add(take, cut);
+    by_reach[reach_of(hearing, take)].add(take, cut);
     if (head == take.frame) unqueued[kind_of(hearing, take)].push_back(cut);
     waits.push_back(hearing.due(first_output(take), take.frame) - take.pressed);
-    const Duration own = cut > max_cut ? own_cut_time(hearing.record, take, cut) : cut;
-    own_cuts.push_back(own);
-    hearing.verdict.stalled_switches += cut > max_cut && own <= max_cut ? 1 : 0;
-    if (own >= longest) std::tie(slowest, longest) = std::pair(&take, own);
   }
   Verdict& verdict = hearing.verdict;
   verdict.wait = Spread::of(std::move(waits));
-  verdict.cut = Spread::of(std::move(cuts));
+  verdict.cut = Spread::of(cuts.times);
   for (auto& [kind, times] : unqueued) verdict.unqueued_cuts[kind] = Spread::of(std::move(times));
-  const Duration own_p99 = Spread::of(std::move(own_cuts)).p99;
-  if (slowest != nullptr && own_p99 > max_cut) {
-    verdict.checks[kExpected].fail(
-        "press to cut is {:.1f} ms at p99, over max_cut_ms = {}; the slowest took {:.1f}: {}", to_ms(own_p99),
-        to_ms(max_cut), to_ms(longest), describe(hearing, *slowest));
+  cuts.hold_to(hearing, "max_cut_ms", hearing.terms.expect.max_cut);
+  for (const auto& [reach, times] : by_reach) {
+    if (const auto limit = hearing.terms.expect.max_cut_by_reach[reach])
+      times.hold_to(hearing, fmt::format("max_cut_ms_by_reach.{}", kCutReachNames[reach]), *limit);
   }
 }
 
@@ -170,7 +180,9 @@ void check_answers(Hearing& hearing) {
     if (take.result != Result::kAck) continue;
     ++finding.checked;
     check_frame(hearing, take);
-    if (counts(hearing, take)) prompt.add(take, was_answered_in_time(hearing, take));
+    if (counts(hearing, take)) {
+      prompt.add(take, take.answered <= hearing.due(first_output(take), take.frame) + kAnswerWithin);
+    }
     if (take.exact) continue;
     for (const auto& [output, cameras] : take.changes) {
       const Switch* earlier = std::exchange(latest[{take.sender, output}], &take);
@@ -182,7 +194,7 @@ void check_answers(Hearing& hearing) {
   }
   if (prompt.share() < kLeastPromptShare) {
     finding.fail("{} of {} acknowledgements came over 200 ms after their frame was due, the first for {}",
-                 prompt.all - prompt.passed, prompt.all, describe(hearing, *prompt.first_failure));
+                 prompt.all - prompt.passed, prompt.all, describe_slow(hearing, *prompt.first_failure));
   }
 }
 

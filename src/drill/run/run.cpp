@@ -6,7 +6,6 @@
 #include <random>
 
 #include "access/token_file.h"
-#include "drill/emulator/process.h"
 #include "drill/faults/fault_layer.h"
 #include "drill/judge/needed_bytes.h"
 #include "drill/operators/player.h"
@@ -56,13 +55,13 @@ std::vector<Login> place_operators(const Show& show, const Script& script) {
 
 class Run {
  public:
-  Run(const Drill& drill, const Staging& staging, const Folder& folder)
+  Run(const Drill& drill, const Staging& staging, const Folder& folder, std::optional<EmulatorForm> emulator)
       : drill_(drill),
         staging_(staging),
         folder_(folder),
         show_(staging.whole_show(staging.opening())),
-        emulator_(this_program(), staging.emulator_plan(), folder.cluster() / "emulator.plan"),
-        cluster_(drill, staging, folder),
+        emulator_(staging.emulator_plan(), emulator, folder.cluster() / "emulator.plan"),
+        cluster_(drill, staging, folder, emulator_.board_handle()),
         monitor_(cluster_.show(), folder.records()) {
     judge_token_ = issue_tokens(cluster_.show(), {{"judge", {"*"}}}).front();
     Script script = write_script(drill, *show_);
@@ -70,7 +69,7 @@ class Run {
     player_.emplace(std::move(script), std::move(logins), drill.operators.patience);
   }
 
-  void watch_stalls() { stall_watch_.emplace().watch_disk(folder_.cluster()); }
+  void watch_stalls() { stall_watch_.emplace(); }
 
   bool run() {
     progress_.say(fmt::format("{}: {} nodes, {} cameras at {} Mbit/s, {} outputs, {} s, seed {}", drill_.name,
@@ -79,7 +78,7 @@ class Run {
     set_urgency(Urgency::kDrill);
     await_air();
     begin();
-    Meter meter(cluster_, emulator_.pid());
+    Meter meter(cluster_, emulator_);
     play(meter);
     more_.update(meter.report());
     end();
@@ -192,22 +191,26 @@ class Run {
 
     if (stall_watch_) {
       record_.stalls = stall_watch_->take_stalls();
-      record_.slow_syncs = stall_watch_->take_slow_syncs();
       more_["real_time"] = stall_watch_->real_time();
       stall_watch_.reset();
     }
     std::erase_if(record_.stalls, [&](const Span& stall) {
       return stall.end < counted.begin - kMaxDelay || stall.begin > counted.end;
     });
+    costs_.needed = needed_bytes(*show_, terms_, record_, counted);
+    for (const TrafficCounters& link : network.links) {
+      if (terms_.venue_paths.contains(link.name.from)) costs_.sent[link.name.from] += link.bytes;
+    }
     more_.update({{"wan_bytes", network.wan_bytes},
                   {"hub_bytes", network.hub_bytes},
-                  {"needed_bytes", needed_bytes(*show_, terms_, record_, counted)},
+                  {"needed_bytes", total_of(costs_.needed)},
                   {"emulator_dropped", network.emulator_dropped},
                   {"emulator_late_ms",
                    {{"p50", to_ms(network.late_p50)},
                     {"p99", to_ms(network.late_p99)},
                     {"max", to_ms(network.late_max)}}},
-                  {"meddled_packets", network.meddled}});
+                  {"meddled_packets", network.meddled},
+                  {"emulator", emulator_.is_layer() ? "layer" : "process"}});
   }
 
   bool conclude() {
@@ -219,10 +222,9 @@ class Run {
     }
     more_["torn_lines"] = torn_lines;
     outcome_.verdict = judge(*show_, terms_, record_);
-    Costs costs{more_["wan_bytes"], more_["needed_bytes"]};
     for (const auto& role : more_["cores"].items())
-      costs.cores += role.key() == "emulator" ? 0 : role.value().get<double>();
-    judge_costs(drill_.expect, costs, outcome_.verdict);
+      costs_.cores += role.key() == "emulator" ? 0 : role.value().get<double>();
+    judge_costs(terms_, costs_, outcome_.verdict);
     // All that they say of a drill that passed is in frames.csv, and an hour of them is gigabytes.
     if (outcome_.passed()) std::filesystem::remove_all(folder_.records());
     write_record(folder_.top(), *show_, terms_, record_, outcome_, more_);
@@ -243,7 +245,7 @@ class Run {
   const Staging& staging_;
   const Folder& folder_;
   ShowPtr show_;
-  EmulatorProcess emulator_;
+  EmulatedLinks emulator_;
   Cluster cluster_;
   Monitor monitor_;
   std::string judge_token_;
@@ -254,6 +256,7 @@ class Run {
 
   Terms terms_;
   Record record_;
+  Costs costs_;
   Outcome outcome_;
   Report more_{{"name", drill_.name},
                {"seed", drill_.seed},
@@ -272,7 +275,7 @@ bool run_drill(const std::filesystem::path& file, const Overrides& overrides, co
   const Staging staging(drill, addresses);
   const Folder folder(options.out, text);
   allow_all_descriptors();  // Each operator has a socket here.
-  Run run(drill, staging, folder);
+  Run run(drill, staging, folder, options.emulator);
   if (options.watch_stalls) run.watch_stalls();
   const bool passed = run.run();
   if (options.stay) run.stay_on_air();
