@@ -81,9 +81,9 @@ Both ways in which a picture that is numbered by arrival could air twice had bee
 | --- | --- | --- |
 | Old news renewed the lease | Run it from when the news was said | Routers 130 ms away would leave no lease at all. |
 | | Add the show file's delay | A route that is slower than the file would keep the camera dark. |
-| | **Add no more than the delay that the other twin reports, and so promises to wait** | Built. |
+| | **Add no more than the delay that the other twin reports, and so promises to wait** | Built. With the slowest path's delay, a takeover was one frame over its 0.5 s, so it reports about the quickest's. |
 | The taker still got pictures that its twin had sent | Always wait 2 s, the longest delay | A takeover may cost only 0.5 s. |
-| | **Count pictures from the last that the twin reported** | Built. It costs the lateness, and one picture. |
+| | **Count pictures from the last that the twin reported** | Built. It costs the lateness, and one or two pictures. To keep within 0.5 s, the lease went from 170 to 150 ms. |
 
 **What cannot be helped.** If the camera's way to the twin shortens after its last report, the twin gets further than the count says. The taker sees the same packets and news as if the twin had died, when it must be on air in 0.5 s.
 

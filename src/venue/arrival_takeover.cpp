@@ -14,14 +14,18 @@ void ArrivalLease::hear(const TwinStanding& standing, const std::map<Id, TwinRep
   std::erase_if(promised_, [&](const auto& each) {
     return std::chrono::abs(now - each.first) > TwinStanding::kWordLife;
   });
-  promised_.emplace(now, std::exchange(news_delay_, std::min(now - said, TwinStanding::kNewsLife)));
+  // News takes each path in turn. The promise keeps near the quickest, since every takeover pays for it.
+  constexpr int kWordsToRise = 32;
+  const Duration delay = std::min(now - said, TwinStanding::kNewsLife);
+  promised_.emplace(now, news_delay_);
+  news_delay_ = std::min(delay, news_delay_ + (delay - news_delay_) / kWordsToRise);
 
   // Every table of one report has the same figure, and a sound has no table.
   if (!twins.empty()) twins_news_delay_ = 0s;
   for (const auto& [flow, report] : twins)
     twins_news_delay_ = std::max(twins_news_delay_, report.table.news_delay);
   if (decides_alone) twins_news_delay_ = TwinStanding::kNewsLife;
-  end_ = said + std::min(news_delay_, twins_news_delay_) + kLength;
+  end_ = said + std::min(delay, twins_news_delay_) + kLength;
 
   // Routers say nothing to a twin that is gone.
   if (std::exchange(is_twin_gone_, standing.is_gone) || !standing.is_gone) return;

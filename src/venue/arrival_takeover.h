@@ -13,9 +13,9 @@ namespace framelock {
 /// plus no more of its delay than the other twin has promised to allow for.
 class ArrivalLease {
  public:
-  /// Short, so that the other can soon take over. It outlasts three lost repeats of the news, or a stall of
-  /// 120 ms.
-  static constexpr Duration kLength = 170ms;
+  /// Short, so that the other can soon take over. It outlasts two lost repeats of the news, or a stall of
+  /// 100 ms.
+  static constexpr Duration kLength = 150ms;
 
   /// `decides_alone` is as in TableReport.
   void hear(const TwinStanding& standing, const std::map<Id, TwinReport>& twins, bool decides_alone);

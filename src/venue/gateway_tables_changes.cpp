@@ -128,8 +128,7 @@ bool GatewayTables::has_twins_lease_ended(const Stream& stream, ShowTime now) co
   const Duration round_trip = 2 * std::max(standing_.heard - standing_.routers_said, 0ns);
   return stream.essence == Essence::kPicture && asked.segment.is_by_arrival && last != nullptr &&
          last->is_by_arrival && standing_.is_gone &&
-         now - std::max(asked.asked, twin_gone_since_) > std::max(ArrivalLease::kLength, round_trip) &&
-         now > lease_.twins_end();
+         now - std::max(asked.asked, twin_gone_since_) > round_trip && now > lease_.twins_end();
 }
 
 /// A twin that has not answered by now has stopped sending.
