@@ -158,6 +158,7 @@ The last column names what a later entry has replaced.
 | [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
+| [link-layer](link-layer.md) | The emulator inside the nodes, and a recorder that reads each picture once. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
 | [tests-that-were-replaced](tests-that-were-replaced.md) | A second reading of each test that changed with the agreed show, which are weaker, and `world-saturday` against its target. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |

@@ -30,8 +30,8 @@ enum Who : std::size_t { kVenue, kRouter, kNeighbour, kFarRouter };
 constexpr std::size_t kPacketBytes = 200;
 
 Address address_of(std::size_t who, Path path, bool front) {
-  const int pid = getpid();
-  return *Address::parse(fmt::format("127.{}.{}.{}:{}", 128 + (pid >> 8 & 63), pid & 255, who + 1,
+  static const int kPid = getpid();
+  return *Address::parse(fmt::format("127.{}.{}.{}:{}", 128 + (kPid >> 8 & 63), kPid & 255, who + 1,
                                      (front ? 21'000 : 22'000) + 10 * path));
 }
 
@@ -238,7 +238,7 @@ TEST_P(EitherForm, DelaysWhatOneMachineGetsOnItsLan) {
 
 TEST_P(EitherForm, CountsBytesByDirectionFromTheZeroOn) {
   launch({}, {{.kind = Kind::kCut, .site = kFarHubSite}});
-  End far(kFarRouter);
+  End far(kFarRouter, 1, layer.get());
   router.send_numbers(kFarRouter, 20);
   EXPECT_EQ(far.hear(20).size(), 20);
   set_zero();
@@ -334,7 +334,7 @@ TEST_P(EitherForm, GivesTwoSendersOnOneLinkTheModelsOwnSeriesOfFates) {
   End neighbour(kNeighbour, 1, layer.get());
   NetworkModel model(plan.network);
   model.start({});
-  std::multiset<Buffer> expected;
+  std::multiset<std::string> expected;
   for (std::uint32_t batch = 0; batch < 20; ++batch) {
     (batch % 2 == 0 ? router : neighbour).send(kVenue, full_batch(batch * kFullPackets), kFullBytes);
     Passage passage = model.passage({}, id(kRouter), id(kVenue), 1, model.link({kHubSite, kVenueSite}));
@@ -342,11 +342,11 @@ TEST_P(EitherForm, GivesTwoSendersOnOneLinkTheModelsOwnSeriesOfFates) {
       const Fate fate = passage.carry(kFullBytes);
       Buffer packet = packet_of(batch * kFullPackets + place, kFullBytes);
       packet[fate.corrupt_at] ^= fate.corrupt_mask;
-      for (int copy = 0; copy < fate.copies; ++copy) expected.insert(packet);
+      for (int copy = 0; copy < fate.copies; ++copy) expected.emplace(packet.begin(), packet.end());
     }
   }
-  std::multiset<Buffer> heard;
-  for (const Heard& packet : venue.hear(expected.size())) heard.insert(packet.bytes);
+  std::multiset<std::string> heard;
+  for (const Heard& packet : venue.hear(expected.size())) heard.emplace(packet.bytes.begin(), packet.bytes.end());
   EXPECT_TRUE(heard == expected);
 }
 

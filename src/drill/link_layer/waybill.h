@@ -20,8 +20,8 @@ struct Waybill {
 /// How long after the waybill's time a packet arrives.
 using Hold = std::chrono::duration<std::uint32_t, std::micro>;
 
-/// The largest payload of UDP over IPv4.
-inline constexpr std::size_t kMaxParcelBytes = 65'507;
+/// With its headers it stays under 64 KiB, from which loopback would split it.
+inline constexpr std::size_t kMaxParcelBytes = 65'480;
 /// A larger parcel goes through GSO and GRO, so that it costs the kernel what the batch would have.
 inline constexpr std::uint16_t kParcelSegmentBytes = 2048;
 /// Of each socket in which parcels wait. The kernel takes only what is in use.
