@@ -1,73 +1,7 @@
-# Open bugs, and their tests
+# Faults that were seen and never traced
 
-Each [known issue](../README.md#known-issues), in the README's order, with the tests that show it. Those tests are [expected to fail](../docs/testing.md#known-bugs).
-A name in lower case is a case on real processes, in `tests/known_bugs/cases`. The others are patterns for `--gtest_filter`, or for `ctest -R` with `.*` in place of `*`.
-
-| schedules and logs | test |
-| --- | --- |
-| A disk put back to when its partner dropped out | `Starts.KnownBug*` |
-| A power cut and a lost disk as a seat changes hands | `MovesOffAir.KnownBug*`. The mend is for the newcomer to save a ticket before the claim |
-| Many large slates on air at once | `StillsTest.KnownBug*`, which counts turns and not seconds |
-| Disks that are put back to copies | `MemberTest.KnownBugTwoDisksRolledBack*` |
-| A rehearsal's store at the upgrade | `KnownBug.ARehearsalThatBegan*`. `PagesOfAnOperator.AreNotLostToThose*` shows that no page is lost |
-| An earlier file wakes its own schedule, or begins afresh | None |
-| A peer's hung disk keeps out a new store | The last part of `MemberTest.AHungDisk*` |
-| Last words wait for a hung log | `last_words_wait_for_the_log` |
-| An edit with the upgrade from 1.0.0 | None. A router has no file to compare it with |
-| Routers that share a low disk | `routers_that_share_a_low_disk_do_not_start` |
-
-| commands and reloads | test |
-| --- | --- |
-| A near booking of a cold camera holds up the next command | `BehindAColdTake.KnownBug*` |
-| Another operator's preview | "the schedule keeps a tab's preview" in `console-choices.test.js` |
-| A forced move that a power cut interrupts is not finished by the same command | None. `find_stranding` looks only for silent seats, and the catalogue is by then on routers that answer |
-| An edit of an earlier version undoes a later one | `LiveApply.KnownBugAnEdit*`. The file itself must name its version: a note beside the key would not tell apart two engineers who share a folder |
-| A pair cannot end on its second twin | `VerdictOnTwins.KnownBugAPair*` |
-
-| wrong or missing pictures and sound | test |
-| --- | --- |
-| Delays that pass for another rate | `SoundRate.KnownBugOneStep*`, `SoundRate.KnownBugAQueue*`, `SoundRate.KnownBugABacklog*` |
-| A free sound whose early leg comes and goes | `TwoLeggedSound.KnownBugAFreeOneAirs*` |
-| A free sound whose early leg fails | `TwoLeggedSound.KnownBugAFreeOneLoses*` |
-| Every fallback was tried in vain | `FallbackWatch.KnownBug*` |
-| A hand-off's level of over 8 channels cannot be joined in mid-call | `HandOff.KnownBug*` |
-
-| lost and late frames | test |
-| --- | --- |
-| A small port, or jitter at every router | `KnownBug.ALossyRouter*`, `KnownBug.ASlowRouter*` |
-| A cut link to a hub that only receives | `KnownBug.ACutLink*` |
-| Stops under leases | `Leases.KnownBug*`, `hiccup_repeats_in_another_hub` |
-| One replica and one twin receiver down | `*TwinLegs.KnownBug*` |
-| A short pause costs a late repeat | `*.FollowAPauseThatTheTimestampsLeaveOut*`, when the second leads |
-| Twin gateways on separate encoders | `*.KnownBugATakeover*` |
-| Uneven timestamps | `Numberer.KnownBugEvenPictures*` |
-| A delay that keeps coming back | `TwinStream.KnownBugADelay*` |
-| A replica that has just woken | `woken_replica_waits_for_its_venue` |
-| A NAT that moves every port | `BackToTheVenue.KnownBug*` |
-| A receiver that is held up | `Output.KnownBug*` |
-| No core to spare | `KnownBug.ARoutersDeath*`. Late answers and the start of a burst need a real machine that is full, and have no test |
-| Overload, shed cameras and the advice | `KnownBug.ATenthTooMuch*`, `Routers.KnownBug*`, `Congestion.KnownBug*`, `LeastDelay.KnownBug*` |
-| A take as late as the delay, and a late fallback | `ColdCuts.KnownBug*`, `Fallback.KnownBug*` |
-
-| clocks | test |
-| --- | --- |
-| A slow lock | `KnownBug.ANodeWithAWrongHostOn*` |
-| A lead of over 500 ms | `Budget.KnownBug*` |
-
-| NMOS, panels and tally | test |
-| --- | --- |
-| Lamps | `lamp_blinks_when_a_twin_is_cut_off`, `TwinsOfTwoProductions.KnownBug*`, `lamps_stay_lit_after_a_crash` |
-| Green lamps that two desks share | `green_lamp_dark_with_two_desks` |
-
-| status and security | test |
-| --- | --- |
-| A second fault is put to the first | `TwoFaults.KnownBug*` |
-| An incident that is dated ahead | None. `OneFault.ThatStoodOnATime*` shows that it stays over |
-| A withdrawal beyond a break | `SpreadingToTwoProductions.KnownBug*` |
-| Shared keys | `VerdictOnTwins.KnownBugEachHasAKey*`. That panels and NMOS take no token has no test |
-| Copies draw a path away | `Refusals.KnownBug*` |
-
-Where a line of the README names several triggers of one cause, the test has one of them. What cannot be helped is a limit, and [its tests are listed apart](wrong-answers.md).
+The [known issues](../docs/known-issues.md) are the one list of open bugs. This page has what was seen but has no known trigger, and the gaps in the tests.
+What cannot be helped is a limit, and [its tests are listed apart](wrong-answers.md).
 
 ## Seen before, and not shown by a test
 
@@ -99,4 +33,4 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 - That check gained excuses after it had failed: stops of 5 to 10 ms, sound that is 17 ms late, three for cold cuts, and no answer to a token that ends. [Each has its reason](bug-tests-that-were-eased.md#excuses-that-stay). Only its full run checks the median of cold cuts.
 - The drills' judge excuses carried cameras under any `limit` on a hub's only router, and some fallbacks. Under two faults, other than a dark camera, it counts a gap from both twins as a repeat.
 - `DISABLED_LiveFull` is off, `LiveIndependent` can end as skipped, and some tests of congestion [fail on other seeds](failing-seeds.md).
-- `768-flows` at 25 Mbit/s, `every-camera` and `ten-times` [fail on 32 cores](../docs/performance.md).
+- `768-flows` at 25 Mbit/s, `every-camera` and `ten-times` [fail on 32 cores](earlier-figures.md).
