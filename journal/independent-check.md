@@ -195,3 +195,38 @@ Seed 1103, on three cores, repeated two frames while a router in each of two hub
 | 1503 | 38 | 12,627 | 246,031 | 38 of 40 | A desk said "on air" with no picture, 36 times: pictures did flow, but the checker drops those between two power cuts. A retry of a command that had reused a number was not given its first answer by a restarted desk, which is by design. |
 | 1509 | 55 | 13,237 | 327,209 | 37 of 41 | Alarms stood after the last fault, for a measured stall of 66 ms. Two faults were put to a neighbouring incident, and a lone hub showed an old page, which are known issues. Once, a desk said `absent` while a hub that was cut off aired its fallback still: not traced. |
 | 1511 | 33 | 12,968 | 253,041 | 44 of 45 | Neither twin receiver sent one frame, as two routers came back from a power cut: not traced. |
+
+## What the check covers at 4.0.0
+
+| part | what it is |
+| --- | --- |
+| show | Two venues and three hubs, with one production that survives a hub and one that survives a router. One venue has twin gateways, and one hub has twin receivers beside a lone one. Every third seed uses `duplicate`, and every fourth has frames that fit in one packet. Seeds 2, 6, 10 and so on use `slack_ms`, and the rest leases. Each node has a folder of its own, with only its own bundle. |
+| network | Its own relay: four paths of 20 to 80 ms, with 3 ms of jitter and 0.5% loss. |
+| pictures | Its own raw RTP cameras, whose pixels name the camera and frame, and monitors on every receiver's RTP. |
+| sound and cascades | Seeds that leave 0, 1 or 2 when divided by 5 also have these. Each camera and venue has a sound whose samples name it and the frame. Four outputs have two levels, one following the picture and one the venue. A third production cuts between a camera and an output of each of the other two, and is held to the same checks. |
+| operators | Takes of whole outputs and of single layers, salvos, ranges, exact cuts, bookings, cancels, previews, locks, mistakes and retries, over HTTP at three desks. Volleys of six takes on one WebSocket, which `socket_order` holds to their order. Named salvos, breakaways, takes of the preview, and bookings and cancels by timecode. |
+| secrets | Every 5 s a guest gets a token at one desk, which is then withdrawn or expires. Four times a second some guest, past or present, tries a take. The three steps of replacing the secrets fall between the faults. |
+| faults | 38 in a seeded order: paths, links, routers, disks, a rolling restart, hubs, venues, cameras, a desk, a receiver, and three power cuts. A router is also made slow, lossy and stuttering, and one of each pair of twins is killed, paused and isolated. Then a path that garbles and replays packets, and reloads that add an output, offer a bad file and remove the output. Last, a desk is stopped with takes waiting for it, and a replica and one of each pair of twins half work, with loss or delay. A burst of 40 takes meets each fault as it begins, and most come just after a cold cut. |
+| slack | Six stops of 60 ms, of a production's three routers or of their LAN. They may cost no frame, except under leases on an output that was being taken. |
+| fallbacks | Two outputs fall back to a camera, and then to black. `needed_fallbacks` finds one that came early, changed a live layer or passed over a live source. `prompt_fallbacks` finds one that is over 0.6 s late. |
+| as-run log | Exported after each fault, as far back as only one disk has been lost. At the end it is exported from each router alone, with the others paused. |
+| self-test | Each run plants 63 faults in its own record, or 78 with sound and cascades, and fails unless every one is caught. |
+
+**It wants an otherwise idle machine,** with 6 cores for each seed. [The journal](independent-check.md#a-second-reader-and-fresh-seeds) has its full runs, which were of 2.0.0.
+One repeated two frames while a router was 400 ms slow, which is a [known issue](../README.md#known-issues).
+
+A seed fixes the delays, the faults and the operators' choices, but not the timing, so a race may need several runs.
+
+A stall is a core that stops, or the check's own relay or cameras running late, for over 10 ms. On each stream it
+excuses twice the frames that it lasted, among those on their way, as repeated, skipped or late. It excuses no wrong
+frame or switch. A core that stops for 5 to 10 ms excuses only a frame that was being played out just then, and only for not being sent.
+A run in which stalls excuse over 1% of the frames cannot pass: if it finds nothing, it is inconclusive,
+with status 77, and CTest counts it as skipped.
+
+The check watches the machine in two more ways. A write of its own that takes over 250 ms to sync excuses that much of a
+slow answer or restart. If its relay holds a note between twin receivers for over 3 ms, they may be silent where they owed a repeat.
+
+It does not cover ancillary data, sound that runs free or falls back, interlace, drop-frame timecode, what a token may see, a stolen bundle,
+wrong clocks, lopsided paths, slow or full disks, other reloads, impostors, congestion
+or real bitrates. Its power cut kills processes, so writes that were not
+synced survive it. For those, see the tests above, [drills](../docs/drills.md) and [the simulator](../docs/simulator.md).

@@ -67,3 +67,12 @@ the first few ticks after a crash use the whole lead.
 A router that dies just as a second is more than 6 ms late with a batch leaves that slot to a classic ballot. Inside a
 hub that fits in the lead. Between distant hubs it costs frames. The exposure lasts about 60 ms, after which the
 survivors know that the third is silent, and wait for each other.
+
+## Reports and saves at 4.0.0
+
+Routers send each other one kind of message, a **report** of all that the peer has not confirmed. A quiet
+production sends each peer one report of under 150 bytes a tick, and saves how far it has come once a second. A batch goes in two
+reports, and again each round trip until it is confirmed, unless it fits in the one packet that a report costs anyway.
+A router puts at most 16 KiB of commands in a tick, shared among its productions that have any, and at most about 110 takes or
+14 of the widest salvos for each. The rest wait for the next, and operators share the room evenly. A tick that holds commands is saved at once, unless a save began within the last 30 ms. Then it goes with the
+next tick, so a burst costs half the syncs.
