@@ -82,3 +82,51 @@ judge and write them, and no process passed 94 MB.
 On separate machines each host stamps its own record. The judge could fit each host's offset so that its frames look
 punctual, and would then pass a router that is always 5 ms late. It takes measured offsets and a stated tolerance from the
 user instead, and reports the tolerance with the verdict.
+
+## Twins, fallbacks, sound and cascades, at 4.0.0
+
+The judge sees a pair as an ST 2022-7 device would. A frame is there if either twin handed it on. If both did, they must
+have sent the same bytes under the same sequence numbers. So two repeats must be of the same picture, and two frames of
+sound must have the same samples, fades included. No event excuses a difference. Sequence numbers are put to the test in
+the [simulator](../docs/simulator.md) only, since a live drill's outputs send no RTP.
+
+A frame that neither twin handed on fails check 1, unless two faults were in force on its way. Then it counts as a repeat,
+and needs an excuse like any other. Each event is one fault, even if it stops a whole hub, but each twin that it names counts apart.
+Bursts and changes to the show are not faults. Nor, here, is `camera_off`: one twin owes its repeats whatever ails the other.
+
+### Fallbacks
+
+A fallback counts as a switch, from its frame in the as-run log. Check 3 fails one that came before the output had been
+`fallback_after_ms` without a picture. It also fails one that is missing:
+
+```
+FAILED 3. Exact cuts: every picture shows what was acknowledged
+         - world/out1 did not fall back from v1/cam2 by frame 89955000304 (4.81 s), after 40 frames with no picture
+```
+
+| the production's routers | have this long, beyond `fallback_after_ms` |
+| --- | --- |
+| all well | 300 ms, plus `slack_ms`, plus four times the slowest usual path between them |
+| one is not | 3 s |
+| two or three are not | none is owed |
+
+A router or a camera is **well** if no event has touched it, or its site's links, for 3 s. A camera's gateways must be well too.
+A fallback is owed when a camera that is not well leaves an output with no picture, and a still or a camera that is well
+remains on the list. Each cut starts the wait again. None is owed if an operator has
+[overruled](../docs/fallback.md#the-rules) it, or while a switch answered `unknown` may be on air.
+
+### Sound
+
+Each sound level is held to checks 1 to 4 as if it were an output. The judge works out what it should carry from the
+acknowledged switches and the level's [`follow`](../docs/sound.md#levels), and shares no code for that with the routers. At a fallback,
+a level whose sound has been dead as long as the picture must follow the new picture. One whose sound never failed must stay as it is.
+In between, either is right, and the judge goes by what airs before the output's next cut.
+
+Every sample outside a fade must be exact, and no frame may begin with a click. Silence stands for a repeat, and `max_repeats` limits it too.
+`report.json` has `sound_frames`, `silences` and `excused_silences`.
+
+### Cascades
+
+A picture names the camera that captured it, however many productions it has passed through. The judge works out which that should
+be from the switches of them all. An excuse covers a [cascade](../docs/cascade.md) if it names the production upstream, what that shows
+at that frame, or the receivers that send it on.

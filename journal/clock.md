@@ -131,3 +131,36 @@ chrony's: framelock probes twice a second when settled, and 25 times a second at
 
 One run of 50 s at 9bd79a5, with the stricter lock and fewer probes, on four paths: every node locked within 0.7 s. The p99
 was 0.21 ms for `v1`, 0.27 ms for the worst node, and 0.20 ms for chrony.
+
+## How a node starts, at 4.0.0
+
+A node sends no frames until it has locked. That takes about a second, and needs an estimate that is good to 2 ms. If a
+node is slow to lock, there are two likely causes:
+
+- **Jitter** makes the estimate noisy.
+- **Every path is slower than the show file says.** The excess might be a queue in one direction, which would put the node out by
+  half of it, so the node waits for it to drain. It does not wait if its host clock agrees with the estimate. If the wait ends, and a
+  queue one way explains its host clock within 2 ms, it believes that.
+
+The node does not wait for ever. After 2 s it doubles, each second, the error that it will accept. So an excess of 16 ms
+holds it for about 4 s, and one of 100 ms for 7 s. That is why `delay_ms` should be right. Too short a figure slows the
+start, and too long a one hides a queue. One that is left out counts as 80 ms.
+
+Each node saves its show time every 10 s, once paths of their usual speed have borne it out. A process that starts again within about two minutes, on the same boot,
+judges slow paths against that time in place of its host's. So a restart behind a queue or on a longer route ends on the right time, whatever the host clock says.
+
+A timekeeper that starts joins the show's time if there is one: from other timekeepers, or else from a router or desk that stayed on
+air. Only if there is none does it take the median of the host clocks. It listens first, in case it has missed someone:
+
+| it hears | it listens first for |
+| --- | --- |
+| every timekeeper | 0.25 s |
+| a majority, whose clocks agree within 2 ms | 0.7 s |
+| fewer | 3 s, and until it has measured all that it hears |
+
+A time that came from too few hosts is only a guess, until most of the timekeepers' hosts agree with it or a production runs on it. If they agree on
+another first, every node locks again on theirs, before any schedule starts. While too few run to settle it, most of those that are heard decide, and
+a hub that is alone counts the hosts of all its routers. So one wrong clock does no harm by booting first, unless it is one against one, in two hubs.
+
+A show that began on a wrong time keeps it, and steers back by 0.36 s an hour, under the alarm `clock_slewing`. To
+correct it at once, stop every router and desk, and then start them.

@@ -85,3 +85,32 @@ The drill's own limit is 220 ms whatever a seed draws, so the few seeds whose ro
 Probing faster after trouble was not built: the first quick probe may itself be half a second away. Nor was counting only cold takes, which would
 judge each command once more just when routers are busiest.
 The price of the first mend is in two faults together. For 16 s after its own trouble, a router takes a venue that really is slow to be at its usual distance.
+
+## When a take fetches no backlog, at 4.0.0
+
+If the paths are slow just then, the take waits longer. At the latest it lands on the first frame captured after the request reached
+the venue, which is one way plus the whole delay after the press. It goes straight to that frame when a backlog would not help:
+
+| when | why |
+| --- | --- |
+| The delay is short, or the routers are in hubs far apart. | The round trip and the lead would take as long. Three hubs gain once the delay is longer than the lead, the way between the replicas and the way from the venue together, by about 60 ms. |
+| Eight takes of the production are waiting already, or it has had more than 12 takes in the last 375 ms, retries apart. Or one in that time came from a desk that had just had seven takes in 60 ms, for any productions. | It is a burst, whose takes queue anyway. Their backlogs would load paths and routers when those are fullest. |
+| A cancel, or a booking for the next second, [waits for it](../docs/switching.md#order), and the take can land without a backlog. | That command might be made late. |
+| The venue's [paths are full](../docs/congestion.md). | It sends no backlog. The routers stop waiting as soon as it tells them. |
+| It carries a [warning](../docs/switching.md#warnings), or is a [fallback](../docs/fallback.md). | No frames are expected, or only one router knows of it. |
+
+Such a take may land [a little later](../docs/schedule.md#promising-a-cold-camera) if its command came late. So may any take, by 80 to 120 ms, while the alarm
+`cuts_slow` stands ([slack](../docs/slack.md#leases)). With routers in three hubs, a take also goes without a backlog if its camera was on air
+when it was pressed, and is cut away before the take is decided.
+
+- A camera that has just been cut to from cold has about 110 ms of slack, and gains the rest of the delay over the next seconds. That
+  rides out a dead path, router or twin. A longer outage in those seconds costs repeats that a previewed camera would not.
+- Your next live take on the same output waits for the cold one, to keep your order. The answer comes when the take has its frame.
+- A preview fetches no backlog, so it needs one way plus the delay to make a camera warm. A take before then is a cold take.
+- A camera turns cold on the frame at which it leaves the air, unless it is on preview. To cut back at once, preview
+  it before cutting away.
+- A preview that another sender replaces stays warm for 1.5 s more, unseen, so that operators who share an output
+  do not spoil each other's takes.
+- While a venue's [paths are full](../docs/congestion.md), it may hold back cameras that are not on air. They are then cold.
+- Cancelling a booking leaves the camera before it on air, and nobody has asked for those frames. So a cancel must
+  come at least one way to that camera's venue, the delay and the lead before the booking.

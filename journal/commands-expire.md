@@ -69,3 +69,57 @@ A reloaded page is a new sender, so the page before it leaves its name in the ta
 
 `Expiry.*` and `Overtaking.*` replace `HeldUp*`, and one of them is the property: no command is obeyed after one that was pressed over its patience later. `SlowRate.*` and `LongDelay*` had been
 expected failures. `Queue.*` tests the router's queue, which now has no node around it.
+
+## Retries, order and dating at 4.0.0
+
+- **Raise the number with each new command.** One with a lower number than its sender's last on that output is
+  [overtaken](../docs/switching.md#order). A different command under a number that is still remembered is refused. Another range, patience or
+  `pressed_frame` makes it different. A named salvo counts by its name, even if a reload has changed its cuts.
+- **Repeat `pressed_frame` or `pressed_ms` too,** which says when the button was pressed. Answers are remembered for 30 s. With it, a
+  later retry is `unknown`. Without it, that retry would be a new take. With it, a retry may also name something that
+  the desk's last reloads renamed or removed. A desk that has started since the press answers `unknown` if it cannot read the command, if the token may not give it, or if routers know only another under its number.
+
+### Order
+
+You need not wait for an answer before you send the next command. Two commands through one desk are carried out in the order in
+which they reached it, if they share an output and either a WebSocket or a sender. That holds for every kind of command, and a
+cancel shares all of its production's outputs. Commands for different outputs do not wait for each other.
+
+Commands on different connections can still change places on their way, or at a desk that was stalled. The older is then refused as **overtaken**:
+
+- A take, preview or lock is overtaken if its sender's last on one of its outputs has a higher `sequence`. If neither has a number, dates that are over
+  100 ms apart do the same.
+- A cancel by frame is overtaken by its sender's later booking of that frame. A booking is never overtaken.
+
+Commands on different connections with neither a number nor a date have no order, unless each waits for the answer to the last.
+
+A booking airs on its own frame, before or after the live takes around it. So it does not wait while a live take fetches
+a [backlog](../docs/switching.md#warm-and-cold), nor does a live take wait for a booking's. Its client's other commands do wait for a near booking of a
+cold camera, for a round trip to the venue.
+
+Names mean what they did at the press, even if a reload in the last 30 s has swapped them. An undated command whose names a reload has swapped
+within the last second gets an error. After that, they mean what they do when the desk reads them.
+
+A command whose packets are lost holds up those behind it until the desk has sent it again, which takes at most half a second.
+Once the desk has answered `unknown` for want of an answer, routers no longer take that command up, and nothing waits for it.
+
+### A command that is held up
+
+Every command has a **patience**: a second, or a period and a half if that is longer. One that the routers cannot take up within
+that time of its press is refused as too late. So no take, preview, lock, booking or cancel undoes one that was pressed over a second later.
+
+`patience_ms` gives a command up to a minute. Use it to load a long rundown, or to retry a booking after `unknown`. A live take
+with `not_after` waits as long as that frame does.
+
+| client | the press is dated | so this counts |
+| --- | --- | --- |
+| the console, `framelock take`, a program that sends `pressed_ms` or `pressed_frame` | by the client | all time since the press |
+| an SW-P-08 panel, a program that does not | by the desk | all time since it reached the desk's machine, with a TLS handshake just before it |
+
+`pressed_frame` is good only to a frame, so its patience runs from that frame's end, or from when the desk reads the command if that is sooner.
+
+The desk looks at its connections every 20 ms, and dates a command from the last look that did not find its first bytes. If it came in
+one packet and nothing else waits on its connection, that packet's time counts instead. So if a desk is stopped for 5 s, an undated take
+from the last moment is obeyed if it is alone on its connection. Otherwise it is refused with the older ones: press again.
+
+An undated command that the network holds up whole looks like a fresh one, and is obeyed. Date every command that you can.

@@ -65,3 +65,38 @@ frames in two runs, while the slowest of the 59 got every instant.
 It first allowed 40 ms for handling, and the lead that the show file's usual delays give. That said 402 ms for three
 hubs, where 460 ms is needed. Pictures are 50 to 85 ms older than their path at p99, and the lead in force is about 20 ms
 longer than the usual one. With 70 ms and the lead in force, the console says 200 ms for one hub and 453 ms for three.
+
+## The guards against a wrong cut, at 4.0.0
+
+Several people may work on one output, and hands slip. These rules keep either from putting a surprise on air.
+
+- **Your preview belongs to your tab.** If Ben previews another camera on your output, your monitor keeps yours and says
+  "ben has lined up …". Press **Use** to make his yours. Tally lamps follow the newest preview, and yours turns
+  [cold](../docs/switching.md#warm-and-cold) 1.5 s after his replaces it, so your take may then land a little later.
+- **A take changes only the layers that you chose** since the last one. The others stay as they are, whoever cut them.
+- **A booking uses up its previews,** so no take can air them early. You have them back only if it is refused while its dialog is open.
+- **A salvo stays armed until its take or booking is acknowledged,** or you press Escape. If a lock refuses it, the amber bar names
+  the output and who holds it. While one is armed, a take on an output outside it is refused, since the monitors
+  would not show what is cut.
+- **A second take within half a second is refused,** unless you chose a camera in between. So is the same direct cut twice. A double
+  click therefore cuts once, and the amber bar says why the second press did not.
+- **Space and Enter stay with a link, menu, button or search box** that you have moved to. Preview a camera, or click
+  anywhere on the gallery, to have them take again. The same goes after a dialog. The Take button says which is the case.
+  Other keys never change a menu that is shut: open it with Space first.
+- **Only you change the chosen production, output and layer.** Each tab keeps its own through a reload, with its
+  previews and salvo, and has them again when you come back from another production. If yours leaves the show, nothing is chosen until you choose again.
+- **A choice follows a [rename](../docs/show-file.md#renaming).** If a previewed camera or an output of the salvo leaves the show, the amber bar says so.
+- **Tiles do nothing for a second** after a change of the show file has moved them. A camera that is refused for this empties your preview, so that
+  the Space after it cannot air the older one. So does the key of a tile that is not there, and any press of one that is greyed.
+- **A click on the spot that a button has just left does nothing,** for a second after a change of the show file has pushed that button aside. Nor do Page Up and
+  Page Down, if the pages have moved. Nothing is then cut for a second more.
+- **Rows that have just moved do nothing for a second.** When a booking airs and the next slides up, Cancel is greyed
+  out. So are the outputs' buttons, when a change of the show file moves them. If a click or an arrow is refused for this, nothing is cut for a second more.
+- **A take is dated from your press.** If the browser, the network or the desk holds it up for a second, it is refused.
+- **A finger must tap.** One that slides only scrolls. A mouse acts as its button goes down.
+
+## How long the desk waits for a tile
+
+The desk waits for a tile as long as that camera usually takes, or its venue's slowest path if that is longer, plus
+30 ms. It does not wait at all for a camera that has been silent for 200 ms. So the slowest healthy camera on the page
+sets the pace, and one in trouble holds up no other. A route that stays longer is followed within a few seconds.

@@ -251,7 +251,7 @@ With the routers in the operator's hub, a cold cut took 190 ms at p99 on a quiet
 
 - **Venues send more.** For each packet of data, a 300 Mbit/s camera on four paths takes 2.02, where it took 1.77. On two paths it is 2.68 for 2.34, with
   twins 2.70 for 2.36, and with twins that slice 3.02 for 2.51. At 1% loss, frames of up to four packets take up to three times the packets.
-- Some starts that went ahead now [wait for an order](../docs/schedule.md#when-a-start-needs-an-order). The first start on a change that is not allowed on air takes 2 s longer.
+- Some starts that went ahead now [wait for an order](../docs/recovery.md#when-a-start-needs-an-order). The first start on a change that is not allowed on air takes 2 s longer.
 - A cold start asks the show's other routers whether the production has run there. It waits up to 1.5 s for one that is down, and 6 s for one that is still starting.
 - `twin_down` lasts until the twin gateway has the show's time.
 - A production decides at most about 5,500 takes a second, which its operators share evenly. A preview or lock waits for its sender's cold take on that output, and a cold take that a cancel or a near booking follows may land later.

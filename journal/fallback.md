@@ -62,3 +62,30 @@ carried one.
 A drill with disks slowed by 2 s, and all three routers killed just after a fallback, failed check 3 in 2 seeds of 12. The
 fallback had aired and reached no disk, so the log lacked it. The judge knows of fallbacks only from the log, and was left
 strict.
+
+## The rules at 4.0.0
+
+- **It is a cut.** It is a command in the production's schedule, so both replicas make it on the same frame.
+- **Only if nobody has the picture.** A replica that alone is cut off from the venue makes no fallback, since receivers
+  still get the picture from the other. It asks the other replica first, directly and through the third router. One
+  that stays silent for a second, while the third router answers, counts as dead.
+- **Only what is dead changes:** one layer of a split screen, and no [healthy sound](../docs/fallback.md#sound).
+- **An operator's cut wins.** A fallback names the cut that it replaces. It is void if another has landed since, or is
+  about to.
+- **Bookings stay booked,** and happen on their frames.
+- **A lock does not stop it.** A lock keeps other operators off an output, and stays in place.
+- **A dead fallback is passed over,** if its venue is down or reports no signal. While an output repeats, routers probe
+  the venues of its fallbacks closely, so they know of a lost one within about 0.2 s and a round trip. A fallback that
+  turns out to be dead once it is on air gives way to the next in the list, or else to an earlier one that is back. One that gave nothing when it was tried, though its venue had a signal,
+  waits for 10 s, or until another has given a picture. With none alive, the output repeats and
+  `fallback_dead` is raised. It then goes to the first of those that returns.
+- **So is a camera that is [shed](../docs/congestion.md),** since a cut to it would be slow and would add to a full path. It is taken only
+  if nothing else in the list has a picture.
+- **An operator can overrule it.** Taking a dead camera gives a warning, and the output falls back after the usual time.
+  Take that camera again, straight from the fallback, and the output stays on it. It is guarded again once that camera has
+  given a picture, or after a cold start. A booking never overrules a fallback.
+- **At a start it waits at least 10 s** for an output's first picture, since venues may come up after the routers. That
+  goes for a new show, a new output and a cold start. After the routers have stood still, it waits as long again as they did, up to 10 s.
+- **It airs before it is on disk,** as any cut does. If the routers lose power in between, it may be missing from the
+  schedule and the log. The output then starts on its old source, and falls back again if that is still dead.
+- **A new version may change any of this.** It is refused if it drops a still that is on air, previewed or booked.

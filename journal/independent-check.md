@@ -213,7 +213,7 @@ Seed 1103, on three cores, repeated two frames while a router in each of two hub
 | self-test | Each run plants 63 faults in its own record, or 78 with sound and cascades, and fails unless every one is caught. |
 
 **It wants an otherwise idle machine,** with 6 cores for each seed. [The journal](independent-check.md#a-second-reader-and-fresh-seeds) has its full runs, which were of 2.0.0.
-One repeated two frames while a router was 400 ms slow, which is a [known issue](../README.md#known-issues).
+One repeated two frames while a router was 400 ms slow, which is a [known issue](../docs/known-issues.md).
 
 A seed fixes the delays, the faults and the operators' choices, but not the timing, so a race may need several runs.
 

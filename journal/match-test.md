@@ -151,3 +151,39 @@ the second monitor saw nothing; a port was taken; and the mended checksums broke
 - A pair of sites had one delay for all four paths, and no burst of takes was made.
 - Frames were 2,560 bytes, which cost far more protection than real ones. In a trial, Madrid's receivers each took in 100 Mbit/s for 16 Mbit/s of
   pictures, and its busiest router sent 165. That router's tunnel used up to four fifths of a core.
+
+## The rules and faults at 4.0.0
+
+Each layer of each output is judged frame by frame, at each hub that it is delivered to. One bad frame fails the run.
+
+| a bad frame is | when |
+| --- | --- |
+| `repeat` | It is marked as a repeat. |
+| `skipped`, `partial` | None of its packets came, or only some. |
+| `late`, `early` | It was not whole within a period of its playout, or began over half a period before. The time across the LAN counts. |
+| `wrong` | Its camera is not the one that the acknowledged takes name. |
+| `mixed`, `misplaced` | Its rows are from two pictures, or its picture is not that of its timestamp. |
+| `damaged`, `misnumbered` | A pixel differs from the camera's, or the sequence numbers break. |
+| `unlike` | The legs had different packets under one sequence number, so another device might have shown a mix. |
+
+A run also fails if a node exits by itself, a take gets no definite answer, or one take in ten is refused.
+
+No stall is excused. One thing is counted apart: a frame that is repeated, missing or late when both of its gateways, or both of its
+receivers, were out together for 10 ms or more. A machine is *out* while a fault has killed, paused or isolated it, or while a
+real-time process on one of its cores is kept from waking. Machines also send each other beacons within a site. The judge
+prints late ones beside each bad frame, to explain it, but they excuse nothing.
+
+The test's own machines may stall too, so each has a double:
+
+- Two machines send each camera's very same packets, and the gateway's packet filter gives both one source address.
+- Each receiver's packet filter copies its leg to a second monitor. A monitor that stalls can only lose a packet or
+  stamp it late. So a frame is missing or late only if it is so at both, and anything else that either sees counts.
+
+### The faults
+
+Each is drawn from the seed, and lasts 0.5 to 5 s. Every machine follows the same timetable by its own clock.
+
+| on | kinds |
+| --- | --- |
+| one path of one site, both ways or one | cut; 20 to 200 ms of delay or jitter; up to 30% of packets lost, duplicated or corrupted |
+| one gateway, router or receiver | killed, half the time losing its store; paused; isolated; its disk stopped or full; its clock stepped by 1 s to an hour |

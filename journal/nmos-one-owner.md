@@ -26,3 +26,20 @@ The last row is `25ab5d7b` again, with its two faults mended:
 **Tests.** `NmosSender.OfTwoReceivers*` and the three after it, `TwinsInTurn.NorIfTheOtherRestarts*`, and `LiveNmosNeighbours.*`, whose receivers are now in two hubs.
 
 **Cost.** A receiver that has connections asks each other receiver twice a second. A paused one that wakes sends beside the owner until its next look.
+
+## The rules at 4.0.0
+
+Before it answers, a receiver asks the show's other receivers what they send, are scheduled to, or are being asked to. So of two that are asked for one address at once, one or both refuse.
+One that does not answer in half a second holds only its addresses in the show file, so another can be put in its place.
+
+The later request then owns the address. A receiver that has connections asks the others as it starts, and twice a second. If one of them sends to its address by a later request, it switches its own
+stream off, under `nmos_connection`. A scheduled activation whose address has been given away is not made, or is undone.
+
+## When twins differ
+
+| if twins | then |
+| --- | --- |
+| judge a scheduled activation differently | the one that was nearer to its time decides. But if one made it at an address that the other knew to be taken, the stream goes back to where it was |
+| differ in having heard of a cancel or refusal | that activation is dropped, or the stream goes back to the later of its own last connection and the other twin's |
+| each gave one address to another stream while they were apart | the earlier request's stream is switched off, under `nmos_connection` |
+| have different show files | a leg that one twin's file overrules comes back from the other, once both have a file that allows it |

@@ -98,3 +98,39 @@ Tests whose promise changed:
 | A moved production that ends | One of its last routers is enough, since it knows that it has every number. |
 | The cure for a lost log's doubt | It is to empty the desk's store, and no longer to put old routers back. |
 | A booking that fell due while its production had left the show | It is logged as off air, where it was left out. |
+
+## When a search is in doubt
+
+A production's schedule numbers every row of its log. An answer is whole if the routers that answer have every number of that time
+between them, and one knows how far the schedule had come 2 s before the request, or at the end of the search. So one dead or slow
+router costs a second, and no more. A search by `production` or `output` is in doubt only for the productions that it names.
+
+| a search is in doubt while | until |
+| --- | --- |
+| The production is off air, and the search reaches the time since it stopped. | It starts. Or give `until`. |
+| The time before a start by an order, from where the disk that it began with ends. | Two of the routers that had seats have been heard with their disks, or each of the three has been heard or removed. Cuts that only lost disks held are then missed unnoticed. |
+| Rows of that time are on no router that answers. | One that has them answers. If all three have lost them, until they expire. |
+| The production has left the show, and fewer than two of its routers have seen it go. | Two run together. |
+| It began on new stores, and three of the show's other routers have never run beside its own. They might have held it before. | One of those runs. |
+| An [order](../docs/moves.md#off-a-dead-hub) began it afresh, on routers that know nothing of its last ones, and the search reaches back before that. | One of the old routers is in the show file and answers. Or give `since`. |
+
+Then the status is 503, and the error names the production. With `partial=1`, all the cuts that can be had are given
+instead, and `missing`, or the last row of a CSV, names each production that may lack some. The console and `framelock as-run` ask in that way,
+and the command then exits with 2. If a doubt arises during an export, its last row says so and the download fails.
+A production that leaves the show file together with its routers takes its log with it, so export that first.
+
+## The log under each fault
+
+| fault | what happens |
+| --- | --- |
+| A router was down, or has a new or old disk, or a day's file has gone | It copies the numbers that it lacks from the others, newest first. `as_run_copying` is 1 from a router's start until it has all that they have. It copies at most 10,000 cuts a second, so a full month takes over half an hour. Wait for 0 before replacing the next disk. |
+| A production has moved to other routers | Its log [goes with it](../docs/moves.md). After an order, the new routers copy it when an old one is back. |
+| A router has another show's store, such as a rehearsal's | It raises `other_show`, and no node talks to it. `framelock reset` moves that store aside. |
+| A schedule has been wound back under `schedule_ahead` | Cuts that were dated ahead keep their frames and timecodes, and in JSON have `"dated_ahead": true`. They are listed just before the restart, which is where a search by time or frame finds them. |
+| A file is damaged | The router renames that day's file to end in `.corrupt`, raises `store_corrupt`, and copies the day again. It reads through 30 days every two hours to find such damage. A search that fails sets nothing aside, unless a check of the whole day fails too. |
+| The disk has under 64 MiB free | The router raises `as_run_failing`. At 16 MiB the log stops growing, which leaves that room to the schedules. |
+| The log has stopped, or its files are slow or failing | Up to 50,000 cuts wait in the file of the schedules, in at most 8 MiB. They can be read, are copied to new disks, outlast a restart, and move to the log when they can. Later ones are kept only by the other routers. If all three have dropped some, a search of that time is [in doubt](../docs/as-run.md#cuts-that-may-be-missing). |
+| All three stop, or lose power | No acknowledged cut is lost. A cut goes to the file of the schedules as soon as its frame is committed, and from there to the log within two seconds. Each output gets a [notice](../docs/as-run.md#notices). |
+
+A production that has left the show is still copied among its three routers. If one of those has left the show file too, the routers
+that work with the other two keep it as well.

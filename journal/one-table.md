@@ -126,3 +126,80 @@ Each is a pair of histories that give the same packets at the same times, and wa
 
 A stray on another machine wins if the camera is away for a second after a gateway's restart. That one can be made to cost time, by barring other machines for good. It was not: a show
 that is rehearsed in one place and aired in another would start with every camera dark.
+
+## The rules at 4.0.0
+
+Rows from two machines combine only if both hold the same bytes under the same frame number. Each packet bears a checksum of
+its whole frame, called its version, and a router never combines two versions. A gateway that has lost a packet of a picture
+sends nothing of it, and its twin's rows are enough.
+
+Five times a second, each twin reports on each of its RTP streams, and the routers pass that to the other.
+
+### The lead gateway
+
+Take a camera that runs free, and whose pictures come almost midway between two frames. One gateway may find a picture a
+little nearer to frame 100, and the other to 101. So each stream has a **lead gateway**, which decides its timing.
+
+- For pictures and data it says when their [table](../docs/twin-gateways.md#the-table) must change.
+- For a sound that runs free it publishes a **course**, which says how to resample the next 3 s.
+- **The quicker arrival is the truer.** A network can only delay a packet, so the lead gateway times the stream by whichever twin hears it
+  first. Lateness at one twin moves nothing, even if that twin leads.
+- **A twin with the same packets always sends**, with the lead gateway's timing. They are the same if the SSRC is, and the checksums of
+  recent frames agree. For data the SSRC alone decides. A twin with other packets sends none.
+- A gateway that has had no word from a router for 1 s sends nothing, since it may have missed a change, or the other may now lead.
+
+The first gateway leads a new stream, unless the second has both the stream and the time before it does. The other takes over in these cases, and then goes on leading:
+
+| the lead gateway | the other takes over | if they have the same packets | if not |
+| --- | --- | --- | --- |
+| is heard by no router, does not have the show's time, or has not had the stream for 400 ms | at once, keeping the timing | costs nothing | costs the frames until then |
+| has lacked three more frames than the other, or most routers hear it far worse | only if they differ, at a frame 300 ms ahead | costs nothing | costs the frames that the lead gateway loses until then |
+
+"Far worse" is 60 ms slower, or with under 70% as much getting through.
+
+### The table
+
+Each source has a **table**, which gives the RTP timestamp at which each frame begins. Both twins look every packet up in it, and an
+entry that either has used is never changed. So a picture or a cue gets one frame or none, whichever twin hears it and however late. A lone gateway
+keeps the same table, and changes it at once.
+
+A frame holds what is stamped from its boundary up to the next: one picture, and all the data. The boundaries are kept in the gap between the last 64
+timestamps, which may therefore scatter over most of a period. [Streams on one clock](../docs/rtp.md#streams-on-one-clock) get the same boundaries.
+
+To change the table, one twin asks, and stops using it where the change would begin. The other makes the change, past all that it has used itself.
+
+| the source | the table changes | meanwhile |
+| --- | --- | --- |
+| drifts, so that a picture must be left out or repeated: a **slip** | at a frame 3 s ahead | nothing is lost |
+| comes over 1.25 periods early, or 200 ms late, or its timestamps go back or jump | after a word to the twin | pictures are marked repeats, and cues wait |
+| comes up to 200 ms late at both twins, or its pictures up to 45 ms early with no jump or loss | likewise, once that has lasted 1 s | it keeps its frames, since the delay may pass |
+| is new, has a new clock after 2.5 s of silence, or has been silent for a minute | at once at the first gateway, or else after a word to it | cues wait |
+| has timestamps that do not keep pace with its frames | to name one gateway, which numbers them by arrival | the other stands by |
+
+Timestamps that have gone back no longer name one picture. So a twin gives no picture a frame that an earlier one could have had, whether it sent that one, dropped it
+or lost it. That holds until the timestamps have caught up, or both twins have seen the same jump and changed the table for it.
+Neither sends a free picture whose timestamp leaps, so one wild timestamp shuts out no others.
+
+A cue that has waited too long for its own frame airs in the next that it can reach. A twin that gets no answer makes the change itself, 1.5 s after
+the other's last word or 2.5 s after asking. Cues that waited for it are then dropped, since the other may have sent them.
+
+### The price
+
+- A stream that runs free waits up to 300 ms at its start, until both twins have timed it. One that reaches only the second
+  gateway waits 1 s.
+- For about half a second after a stream starts, only the lead gateway sends it, since nothing has yet been compared.
+- A jump in a free source's timestamps costs three pictures, and the time for a word to reach the twin. A jump back also costs its own length, if a twin
+  hears late or loses the packet at which it happens.
+- A cue that is stamped between two frames may air up to 1.2 periods from its instant.
+- A twin that has lost a packet of data sends the rest of that frame a period later, marked as partial. It airs only at a receiver that does not get the whole frame.
+- A free picture that comes late after a loss may follow a jump back, so that twin sends none for as long as it is late. After losing two or more, it also leaves the next one or two to its twin.
+- A twin that is left alone has only its own arrivals. If those are late, it moves the timing to them.
+
+## Twins that get different packets
+
+Two separate encoders are not one camera, even if they are fed the same picture. Then only the [lead gateway](../docs/twin-gateways.md#the-lead-gateway) sends it,
+and the other raises `twins_disagree`. The same goes for a sound, for data, and for a camera whose
+timestamps do not keep pace with its frames. The other takes over if the lead gateway is lost or half works, but that costs the frames
+that pass before it knows. Where timestamps do not keep pace, a gateway that was only cut off could send the same packet again. So it sends such pictures
+for only 170 ms after a router's last word, and the other waits that long, or a round trip if that is longer. Their cues are dropped for 1.5 s.
+A picture can still air twice then, if one twin hears the routers or the camera far later than the other.

@@ -46,7 +46,7 @@ rate do not punish. With a buffer of 12 ms or less librist often crashes, in its
 thrown away. The script now counts such crashes and makes the run again. So the carriers did not take turns, as the script has them do: RIST ran
 apart, on two machines, and both framelock builds on one of those.
 
-[The plot](../docs/performance.md#repeats-against-delay) has the results. This build was measured at "Name a resend's parts plainly". Three seeds are few:
+[The plot](earlier-figures.md#repeats-against-delay) has the results. This build was measured at "Name a resend's parts plainly". Three seeds are few:
 what is left at long delays on spiky paths is nearly all from seeds 2 and 3. `5b4627a` is better at 80 ms than at 85.
 
 ## What it showed of the delay adviser

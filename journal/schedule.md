@@ -76,3 +76,44 @@ reports, and again each round trip until it is confirmed, unless it fits in the 
 A router puts at most 16 KiB of commands in a tick, shared among its productions that have any, and at most about 110 takes or
 14 of the widest salvos for each. The rest wait for the next, and operators share the room evenly. A tick that holds commands is saved at once, unless a save began within the last 30 ms. Then it goes with the
 next tick, so a burst costs half the syncs.
+
+## The lead, slow routers and cold cameras, at 4.0.0
+
+To work it out, let `d_op` be the delay from a slot's owner `o` to a peer `p`, and `q` be the other peer. Whoever
+crashes, every live router knows the slot `max(d_op, d_oq) + max(2 d_pq, d_op, d_oq)` after it closed. The lead is the
+worst of that over the three owners, plus 22 ms, and at least 30 ms. In the second row each delay is 25 ms, which gives
+25 + 50 + 22 = 97. Where the show file's delays make that worst case over 160 ms, a third of the excess is added, up to 20 ms. It is for a busy router
+that must send every output just after a death.
+
+The delays are measured, with their jitter and as if the best path were lost, unless the next is slower than it by the show
+file's slowest delay and 30 ms more. A new lead is agreed through the schedule. The way to a router that is down counts as it was last measured, or as the show file gives it if that is less.
+[`slack_ms`](../docs/slack.md) adds to the lead.
+
+### A slow router
+
+The way between two routers is a **hop**. One slow router lengthens two of the three hops, and the other two routers can
+do without it. So a router that is slow, lossy or stuttering is treated as a dead one, and costs no more.
+
+| a hop | the lead | its slots |
+| --- | --- | --- |
+| grows, but no further than the show file's slowest path plus 15 ms, as when a path fails | follows it | are waited for once the new lead is in force, and given up until then |
+| grows beyond that | stays, and `router_slow` is raised | are given up, and the slow router offers no commands |
+| grows along with every other working hop | follows it, up to 1 s | are waited for at once |
+
+With hubs 20 ms apart and no jitter, say, the lead is 82 ms. If one hub becomes 300 ms slower, the lead stays at 82 ms and cuts are as
+quick as before. But the production is then running on two routers, until the slow one's reports keep pace again. A hop between hubs that has been longer for 30 s, or
+ever since the routers started, counts as usual, unless it would need a lead of over 500 ms. Then it is waited for only if the show file gives it.
+
+### Promising a cold camera
+
+A **cold** camera is one that no router has asked its venue for. A take of it must be given a frame that will arrive.
+Routers usually keep the take out of their slots until they have its [backlog](../docs/media.md#backlogs) in hand, and name the first frame of
+that. When they cannot, the slot's owner names the later of two frames.
+
+- **Expected.** The first that is captured after the replicas' requests reach the venue, if the desk's command came to all
+  of them as it usually does, and each request's best path is lost.
+- **Certain.** The first that a replica could still fetch from the venue's recent frames, if it heard of the take only
+  from the owner's batch, by way of the third router. A replica asks for the cameras of every batch that it hears of, and
+  no batch is decided without being heard.
+
+The second matters when a command was held up, as in a hub that was cut off, or when the delay is short for the distances.

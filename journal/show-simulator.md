@@ -68,3 +68,48 @@ The rarer faults that a million runs found are in [one-in-a-million.md](one-in-a
 repeat. The heap stayed between 194.5 and 199.3 MB with no trend. Most of that is the script of 48 hours, which is made
 before the start. The first such run failed its last check, and showed that the as-run log does not outlive all three
 disks ([answers.md](answers.md)).
+
+## What the random drills draw, at 4.0.0
+
+Name a **kind** in place of a file, and each seed makes a drill of that kind. It draws a small show:
+one hub or three, one or two venues, one to three outputs of one or two layers, any rate, either
+protection, frames of one to a dozen packets, and host clocks up to a minute and 200 ppm out. Two venues in five have
+twin gateways. In such a show, a third of the single faults kill, pause or isolate one twin, which must cost nothing.
+Two shows in five have [sound](../docs/sound.md#test-tones) on every camera and output.
+
+| kind | faults | what must hold |
+| --- | --- | --- |
+| `single` | One at a time: a router killed (disk kept, empty, old or corrupt), paused, isolated or moved; a twin gateway or receiver killed, paused or isolated; a slow or full disk; any fault of one path, or of the whole link between two hubs; a clock step; a camera, output or delay changed on air; a venue in trouble. | No repeat, except of that venue's cameras. |
+| `far-hubs` | Hubs 80 ms apart at a 200 ms delay. A router or a hub is killed, paused or isolated amid a burst. | No repeat. |
+| `power-cut` | Every node is killed amid a burst, half the time with slow disks. | Pictures within 4 s of the restart. |
+| `storm` | Two to seven faults on top of each other, including several routers or hubs at once, twins, and dead desks and receivers. One disk at most is lost. | No repeat from 4 s after the last. |
+
+The kinds below draw from wider shows. Hubs are 1 to 80 ms apart whatever the distance to the venues, any hub may be the
+home, one show in five has a second production with a longer delay, and one in a hundred has real frames, at 20 to 300 Mbit/s.
+A **gray** fault is one that leaves its victim half working: a hub's links are up to 1 s slower, jittery, lossy or cut, one
+way or both, steadily or in fits, or a router is paused or isolated again and again.
+
+| kind | faults | what must hold |
+| --- | --- | --- |
+| `gray` | One gray fault, for up to 8 s. | No repeat, except at a receiver in the gray hub. If no operator is there, cuts stay within what a dead router allows. |
+| `cold-takes` | Up to 24 cameras a venue, and a gray fault, a `single` one or a hub cut off amid bursts of takes. | As for that fault. |
+| `shared-cameras` | Two productions show the same cameras. A venue's delay or jitter grows by what fits in only the longer delay. | No repeat on that production. |
+| `gray-storm` | A storm in which half the faults are gray. | As in a storm. |
+| `leases` | Warm takes in one hub, while its routers and receivers stop, restart and lose the time. | As in a storm. |
+| `dead-sources` | Cameras and venues die under outputs with [fallbacks](../docs/fallback.md), and now and then a router too. Half the productions of the other kinds have fallbacks as well. | Only the dead sources cost pictures. |
+| `cascades` | One or two productions [take another's output](../docs/cascade.md), in one hub or across hubs, and some shows have a venue in a hub. Even seeds have the faults of `single`, and odd ones a storm. | As for those. |
+| `slices` | Large frames come over a period, with a delay so short that they leave in [slices](../docs/media.md#slices). Even seeds have the faults of `single`, and odd ones a storm. | As for those. |
+
+The last three kinds draw small shows, all with sound. A **sick** machine is a gateway, router, receiver or desk whose
+own network, LAN included, loses, delays, reorders, duplicates or corrupts packets, or is too slow, or is cut. That hits
+what it sends, what it gets or both, steadily or in fits.
+
+| kind | faults | what must hold |
+| --- | --- | --- |
+| `sick-machines` | One sick machine, for up to 8 s. | No repeat if it is a router or a twin. A lone gateway or receiver may lose its own pictures. A desk excuses the productions, since its answers are late. |
+| `sick-storm` | A storm in which three faults in five are sick machines. | As in a storm. |
+| `overload` | For up to 2 s, the port or the workers of one receiver or router can take from a third to three times one copy of the outputs. | No repeat if it is a router or a twin. A lone receiver plays every frame that is captured after the end, and is due over 200 ms after it. |
+
+In all of them there must be no wrong, late or mixed frame, and no acknowledged switch may be lost or moved. Beyond the
+drill's checks, three takes in ten are sent again through a random desk up to 5 s later and must get the same answer, and
+at the end every view must be live and the as-run log must match the answers.

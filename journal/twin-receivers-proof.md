@@ -59,3 +59,27 @@ cut in sound after both twins had promised the other, and both fell silent. Rand
 The independent check found another of that kind. Every first frame of a cut in sound was marked as one that may differ, and so waited for
 words that come at the last moment. When the LAN stopped for 60 ms across such a cut, both twins dropped two frames that they had held for 80 ms.
 But only a copy that lacks the outgoing sound is in doubt. The whole one is now always the preferred, and needs no word. The search has that case too.
+
+## What counts as proof, at 4.0.0
+
+Proof comes in three forms, each about one frame:
+
+- **A note** from the other twin. After each frame it gives the next sequence number, and the picture that it would
+  repeat. If it still lacks the picture 4 ms before playout, it also promises not to send it, even if it then comes.
+- **Both replicas' word.** A replica that has sent no picture says so, and names the last that it did send.
+- **A fence.** A replica that has not reached one twin for 200 ms sends it nothing, and tells the other so with each
+  frame. With that word from both replicas, the other acts as a lone receiver would. The fence lifts when the link returns.
+
+| to send | a twin needs |
+| --- | --- |
+| a camera's picture, sound or data | only to have it |
+| a still, data that a twin gateway has marked as partial, or the first frame of sound after a cut if it lacks the sound to fade from. The other replica may make those differently | both replicas' word, the other's note, or a fence. Of two versions, both twins choose the same |
+| a marked repeat | to know that the other has neither this picture nor a newer last one: by its note, both replicas' word, or a fence |
+| silence in place of sound, or empty data | to know in one of those ways that the other lacks it too |
+| a frame whose [settings](../docs/catalogue.md#adopting) it has yet to get, by those that it has | a note that the other will use the same, or a fence |
+| its [slate](../docs/fallback.md#before-the-first-picture) | a note that the other has the same slate, or a fence |
+
+A twin that missed the frame before, as after a restart, also does not know the sequence number, or whether sound fades
+in. For pictures it waits for a note or a fence, except in raw video, where numbers follow from the frame's. For sound
+it leaves one frame to the other. If both legs stay silent for six frames, the replicas fence each twin in turn, for a
+second, until one goes on.

@@ -43,3 +43,24 @@ Live at 93 ms on 8 cores, the same drill is not always clean. Seven runs had 4, 
 80 ms after the quickest path came back, and the cause was not found. Six runs of b4eebdc, in turn with them, had 4, 3, 7, 1, 4 and 4 on 4.9 times, many at that same moment.
 
 Slices stop at about 102 ms. Whole frames were clean from 98 or 100, but with nothing in hand, and there slices now cost 6% more packets for 5 ms of slack.
+
+## When a twin sends more, at 4.0.0
+
+A gateway sends all the rows of a camera whenever its twin cannot be counted on: the routers do not hear the twin, or hear it
+far worse, or it has shed that camera, loses its packets, hears it late or has other packets. It learns of a dead twin in about
+100 ms and a round trip. It then adds a few rows to each frame that is still
+on its way. Until then a frame rests on one twin's rows alone: at 0.5% loss, under 3 such frames in 100,000 need a resend.
+A path or router that fails within that time can cost a few frames.
+
+### At a short delay
+
+When frames must leave in [slices](../docs/media.md#slices), twins **keep apart**. The paths are ranked by their usual delays in the show file.
+The first gateway takes the quickest, the third and so on, and its twin takes the others. Each sends every slice once, so a dead path
+leaves one twin's whole frame. Plan for about 3.3 times the cameras' rate.
+
+Keep those usual delays true to within half a period, and in the right order. If they are not, the show is as safe, but costs more:
+
+| the show file | the twins | bytes |
+| --- | --- | --- |
+| gives one twin both of the paths that are really in time | The other sends what a lone gateway would. | about 5 times |
+| leaves time in hand that the real paths do not | Each sends what a lone gateway would. | about 6.5 times |
