@@ -156,6 +156,7 @@ The last column names what a later entry has replaced.
 | [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
+| [short-manual](short-manual.md) | What the manual keeps, what went to this journal, and what following it as typed found. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |

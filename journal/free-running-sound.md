@@ -83,16 +83,3 @@ Live, at a load of 70 to 110, both long runs then passed twice. ffmpeg's beep wa
 
 ffmpeg starts each RTP stream's time at its first packet, whatever the timestamps say, unless it has RTCP sender reports. So
 streams that share an SDP file send them. With them, ffmpeg put a locked camera's beep within one sample of its flash.
-
-## What a free source costs, at 4.0.0
-
-| a free source | costs |
-| --- | --- |
-| starts | half a second of silence, while its rate is checked |
-| is held up by as much as half a second, and catches up within 3 s | nothing, if the production's delay has room |
-| stays over 20 ms late for longer than that | a jump to its new place, through one frame of silence so that it does not click. It is counted in `rtp_in_slips_total` |
-| sends nothing for 50 ms or more, and then goes on at its usual pace | the pause, and up to half a second more, whether or not its timestamps count the pause |
-| stamps from its wall clock, up to 1 ms either side of a count of its samples | a frame or so when that begins. The gateway then counts the samples itself. Twin gateways may count from different packets, and then only one of them sends |
-| jumps in its timestamps | up to 200 ms of silence |
-| changes to another usual rate, such as 44.1 or 96 kHz | up to 350 ms at the wrong pitch, then silence under `rtp_rate`. An odd rate can take 3 s |
-| carries coded sound, such as Dolby E, as `L24` or `L16` (ST 337) | silence in those channels, under `rtp_format`, since resampling would turn it to noise. The other channels go on. Lock the source to carry it |
