@@ -122,6 +122,7 @@ The last column names what a later entry has replaced.
 | [nmos](nmos.md) | Connections laid over the show, twins that follow each other, and AMWA's suites. | |
 | [nmos-one-owner](nmos-one-owner.md) | Why the later request owns an address, and what receivers that cannot hear each other cannot know. | |
 | [hand-off-as-a-sidecar](hand-off-as-a-sidecar.md) | Why the hand-off has its own RTP and SRT, and ffmpeg only encodes. TR-07, and how a node keeps a process running. | |
+| [srt-in](srt-in.md) | Decoding in a sidecar, playing its bursts evenly, and cameras that are late. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |
@@ -157,6 +158,8 @@ The last column names what a later entry has replaced.
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
 | [short-manual](short-manual.md) | What the manual keeps, what went to this journal, and what following it as typed found. | |
+| [bug-an-apply-undoes-another](bug-an-apply-undoes-another.md) | How `apply` knows which version a file was edited from, and what it would undo. | |
+| [bug-power-cut-as-a-seat-changes-hands](bug-power-cut-as-a-seat-changes-hands.md) | Why a newcomer may not save its ticket before the claim, and what it saves instead. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
@@ -172,6 +175,8 @@ The last column names what a later entry has replaced.
 | --- | --- |
 | [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
 | [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
+| [uneven-sound-starts-late](bug-uneven-sound-starts-late.md) | A sound in uneven bursts was silent for its first seconds. |
+| [panel-test-hung](bug-panel-test-hung.md) | A test of panels checked a cut before it aired, and the next one tried for ever. |
 | [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
 | [hand-off-garbles-sixteen-channels](bug-hand-off-garbles-sixteen-channels.md) | The hand-off garbled a loud level of 16 channels. |
@@ -361,6 +366,8 @@ The last column names what a later entry has replaced.
 | [second-leg-alone-is-deaf](bug-second-leg-alone-is-deaf.md) | Switching off a first leg by NMOS took a camera off air. |
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
 | [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
+| [lost-disks-end-a-doubt](bug-lost-disks-end-a-doubt.md) | After an order, the log passed for whole once the old routers were empty, restored or removed. |
+| [a-silent-peers-ticks-stall-a-start](bug-a-silent-peers-ticks-stall-a-start.md) | Three routers waited for ever for ticks that only a past life had committed. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
 | [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stay dark while a production is down. |

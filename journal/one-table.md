@@ -107,8 +107,7 @@ The release allowed 200 ms. On the same seeds, this alone took lost pictures fro
 
 ## What is left
 
-- The lease on pictures that are numbered by arrival runs from when news is heard. One can still air twice at a takeover if the last news was held up on its way to one twin alone, or the taker hears the camera later than the takeover lasts.
-  That is by reasoning, and no seed has shown it.
+- A takeover by arrival allows for [late news and a late camera](wrong-answers.md#a-twin-that-hears-late), but not for a way that shortens unseen.
 - Every batch of new seeds has found something, so there are likely to be more at about one in 10,000. There is no proof.
 - Two encoders under one SSRC still give [two versions](wrong-answers.md#two-versions-of-a-frame) until their checksums have been compared.
 - The show file cannot say that two cameras share a clock. They are found by their address and timestamps.
@@ -201,5 +200,6 @@ Two separate encoders are not one camera, even if they are fed the same picture.
 and the other raises `twins_disagree`. The same goes for a sound, for data, and for a camera whose
 timestamps do not keep pace with its frames. The other takes over if the lead gateway is lost or half works, but that costs the frames
 that pass before it knows. Where timestamps do not keep pace, a gateway that was only cut off could send the same packet again. So it sends such pictures
-for only 170 ms after a router's last word, and the other waits that long, or a round trip if that is longer. Their cues are dropped for 1.5 s.
-A picture can still air twice then, if one twin hears the routers or the camera far later than the other.
+for only 150 ms after a router's last word, and the other waits that long, or a round trip if that is longer. Their cues are dropped for 1.5 s.
+A word that was held up is worth that much less. The taker also counts pictures from the last that its twin reported, and drops those that the twin may have had first.
+If it lost that one, it waits 2 s. A picture can air twice only if the camera's way to a twin shortens just as that twin is cut off.

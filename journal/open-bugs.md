@@ -9,21 +9,17 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 
 | what was seen | tried since, in the simulator unless it says otherwise |
 | --- | --- |
-| `Desk.AsRun`, under ASan on a very busy machine: the log of a new show never had exactly its first cut. The answer to that take was not kept | 80 such starts on real processes were right, 40 of them under ASan |
-| `Desk.AsRun`, under TSan beside a build: a new show took 5 s longer than usual, and its first search of the log was an error | 67 such starts under TSan were right. With routers stopped for 4 s at random, 3 of 54 gave a 503 that passed |
 | [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
 | [A skipped frame](bug-drills-stall-each-other.md) after a router's restart, in `LiveDrill.BadRouters` | 12 live runs were clean |
-| A frame of sound is silent in `LiveSlow/LiveLipSync`, at 12 frames a second, just after a router's kill and a cut | It failed 3 of 11 live runs, all within a frame of one place, so load is not the cause. In one, the receiver counted a frame of sound as incomplete |
+| [Both gateways left out one frame of a free sound](bug-uneven-sound-starts-late.md), at 12 frames a second on a very busy machine | Seen in 2 of 24 live runs. Not traced |
 | [One frame that neither twin receiver sent](independent-check.md#records-of-the-testers-own), as two routers came back from a power cut | Not tried |
-| [A desk said `absent`](independent-check.md#records-of-the-testers-own) of an output whose hub was cut off, and was airing its fallback still | Not tried |
 | Routers [did not vote for 20 s](independent-check.md) on a machine with a load of 370 | Not tried |
 | Repeats as the quickest path fails at the least delay | 60 seeds at 80 ms were clean |
 | A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [passed](failing-seeds.md#sweeps-for-300), with no mend. At `5adae3b4` seed 26 fails: one of the eight pictures that try the standby never came |
 | Cold cuts of 227 and 238 ms, in `cold-cuts` 37 at 20 Mbit/s | Not tried. One of 464 ms was [traced to a burst](failing-seeds.md#sweeps-for-300) |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
-| Three routers never resume once all faults have stopped: two stay joined and do not vote, and the third has left | `schedule_sim storm 1 12686`, the first failure of 12,687 seeds. Not traced |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
 
 ## What the tests cannot see

@@ -24,8 +24,8 @@ The package's folders and user were imitated, so systemd itself was not run.
 
 | found | what was done |
 | --- | --- |
-| `framelock show > show.toml` emptied the file and then failed, since the command reads that file to find the desk. | The page redirects to another file. |
-| `framelock reload` as root waits 60 s and fails, if the node runs as another user. The node has reloaded, but may not signal root. | The page says to run it as the node's user, and it is a known issue. |
+| `framelock show > show.toml` emptied the file and then failed, since the command reads that file to find the desk. | Mended on a machine that runs a node. The page redirects to another file, which works anywhere. |
+| `framelock reload` as root waits 60 s and fails, if the node runs as another user. The node has reloaded, but may not signal root. | Mended. |
 | A token that was added in the engineers' folder, as `deploying.md` implied, reached no desk. | The pages say to add it at a desk. |
 | `deploying.md` founded the show from the engineer's machine, but a desk serves only its own machine by default. This one was found by reading. | It asks for a certificate or a tunnel first. |
 | Pages said that channels are not shuffled, that a renamed production needs an order, and that a reboot waits for a peer's disk. | Corrected. |

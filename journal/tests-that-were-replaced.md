@@ -91,6 +91,9 @@ The successor is as strict on the new promise, but for the rows above.
 | uneven | Sizes and traffic | 2 to 28 cameras, and Zipf 1.1 | Matches |
 | faults | A path, a router, a twin and a hub in turn, once amid a burst | All four, and the router amid the burst | **The hub's failure is mild.** Only the five routers of the smallest hub die, for 3 s. Its receivers and desk live, and all seven of its productions are excused. None has `survive = "hub"`, so nothing must outlive a hub. Give some that, with no excuse |
 
+Since then the drill has a limit for each kind of cut and each number of paths. All nine of Frankfurt's machines die, and four productions with a replica there have no excuse.
+Those name their routers, so that the other routers still stop as often.
+
 ## What became of 1, 10 and 15
 
 Both twins again start beside a running camera. On that seed the second has the time 90 ms sooner, and so leads. The manual now says that it may. The four tests (`TwinGatewaysLedByEither`) run that way and with each twin first,
@@ -118,7 +121,8 @@ and kill whichever sends. The second hears the camera 4 ms later, so it puts eac
 | 2 | The limit is 0.5 s again. Pictures wait 170 ms for a lease to end, and only cues wait longer |
 | 12 | The early case is back, and had been a real loss. It now holds up to 45 ms early, where the release allowed 200 |
 | 7, 11, 13, 17 | Restored as the table says. The product needed no change |
-| 3, 4, 16, 18 | As they were. The witness must still be made one that the show's own load cannot set off, and that excuses only as long as it measured |
+| 3, 4 | [Restored](one-witness.md#what-was-taken-back): plain times for switches, and a run that needed an excuse is skipped |
+| 16, 18 | As they were |
 
 `Desk.Changes` waited for `camera_removed` after a start without the camera on air, and then cut away by hand. The schedule now cuts away by itself, so that alarm lasts a moment, and the test missed it once under TSan.
 It now requires that cut in the log, with the camera gone, the picture moving and no alarm left.
@@ -135,4 +139,12 @@ Someone who wrote none of them found rows 2, 7, 9, 10, 12 to 15 and 17 as strict
 | 11 | Kills by the wall clock do not ensure the six mixes of old ledgers. The case of one own, one foreign and one empty disk is gone |
 | `Desk.Changes` | No test now expects `camera_removed` to be raised. The release had two |
 
-`fuzz.machine` required an answer to every command. The machine now passes over those that another version has judged, so it requires all answers or none, by the version. Nobody else has read that.
+`fuzz.machine` required an answer to every command. The machine now passes over those that another version has judged, so it requires all answers or none, by the version.
+
+A second reader found that rule right, but weaker than the promise. It counted the answers, and checked neither whose they were nor that a command which is passed over leaves no trace.
+Both are now checked, the second against the same slot without its commands. That alone caught nothing, since the fuzzer's raw bytes were seldom read as a command. So it now invents its batches, as other fuzzers do their messages.
+
+| mutant, in one run of 15 s | counting answers | both checks | and invented batches |
+| --- | --- | --- | --- |
+| carries out another version's commands, and answers none | missed | missed | caught in 12 s |
+| answers in the wrong order | missed | missed | caught in 2 s |

@@ -65,14 +65,14 @@ But only a copy that lacks the outgoing sound is in doubt. The whole one is now 
 Proof comes in three forms, each about one frame:
 
 - **A note** from the other twin. After each frame it gives the next sequence number, and the picture that it would
-  repeat. If it still lacks the picture 4 ms before playout, it also promises not to send it, even if it then comes.
+  repeat. If it still lacks the picture 4 ms before playout, it also promises not to send it, even if it then comes. If it has it, it names its copy.
 - **Both replicas' word.** A replica that has sent no picture says so, and names the last that it did send.
 - **A fence.** A replica that has not reached one twin for 200 ms sends it nothing, and tells the other so with each
   frame. With that word from both replicas, the other acts as a lone receiver would. The fence lifts when the link returns.
 
 | to send | a twin needs |
 | --- | --- |
-| a camera's picture, sound or data | only to have it |
+| a camera's picture, sound or data | to have it, and no note that the other has a different one |
 | a still, data that a twin gateway has marked as partial, or the first frame of sound after a cut if it lacks the sound to fade from. The other replica may make those differently | both replicas' word, the other's note, or a fence. Of two versions, both twins choose the same |
 | a marked repeat | to know that the other has neither this picture nor a newer last one: by its note, both replicas' word, or a fence |
 | silence in place of sound, or empty data | to know in one of those ways that the other lacks it too |

@@ -182,36 +182,40 @@ TEST_F(JudgeSwitches, AllowsOneSlowAnswerInAHundred) {
   EXPECT_TRUE(passes());
 }
 
-TEST_F(JudgeSwitches, LetsTheHostDelayAnAnswerOnlyByWhatItTookOnceTheFrameWasDue) {
-  take("op1", 100, {{out1, pair(3)}}).answered = due(100) + 300ms;
+TEST_F(JudgeSwitches, HoldsACutToTheLimitOfItsOwnReach) {
+  terms.expect.max_cut_by_reach = {37ms, 38ms, 39ms};
+  Switch& cut = take("op1", 100, {{out1, pair(3)}});
   air();
-  record.slow_syncs = {{due(100) - 1s, due(100) + 99ms}, {due(100) + 300ms, due(100) + 1s}};
-  record.stalls = {{due(100) + 50ms, due(100) + 99ms}};
-  EXPECT_TRUE(fails(kAnswers, "1 of 1 acknowledgements"));
-  record.stalls[0].end += 1ms;
+  EXPECT_TRUE(fails(kExpected, "by_reach.continent = 38"));
+  cut.warm = true;
+  cut.desk = id_of("london/desk");
+  EXPECT_TRUE(fails(kExpected, "by_reach.local = 37"));
+  show.nodes.at(cut.desk).site = id_of("tokyo");
+  EXPECT_TRUE(fails(kExpected, "by_reach.continent = 38"));
+  terms.continents[id_of("tokyo")] = "asia";
+  EXPECT_TRUE(fails(kExpected, "by_reach.across = 39"));
+  terms.expect.max_cut_by_reach[kCutAcrossContinents] = 40ms;
   EXPECT_TRUE(passes());
-  EXPECT_EQ(verdict().stalled_switches, 1);
 }
 
-TEST_F(JudgeSwitches, LetsAStallDelayACutOnlyByWhatItTookBeforeTheAnswer) {
-  const ShowTime pressed = due(100) - 513ms;
-  Switch& slow = take("op1", 100, {{out1, pair(3)}});
-  slow.pressed = pressed;
-  slow.answered = pressed + 100ms;
+TEST_F(JudgeSwitches, LetsNoStallExcuseALateAnswer) {
+  take("op1", 100, {{out1, pair(3)}}).answered = due(100) + 201ms;
   air();
-  record.slow_syncs = {{pressed, due(100)}};
-  record.stalls = {{pressed - 50ms, pressed + 6ms}, {pressed + 94ms, pressed + 200ms}};
-  EXPECT_TRUE(fails(kExpected, "501.0 ms at p99"));
-  record.stalls[0].end += 1ms;
-  EXPECT_TRUE(passes());
-  EXPECT_EQ(verdict().cut.p99, 513ms);
-  EXPECT_EQ(verdict().stalled_switches, 1);
+  record.stalls = {{due(100), due(100) + 150ms}};
+  EXPECT_TRUE(fails(kAnswers, "amid 150 ms of stalls"));
+}
+
+TEST_F(JudgeSwitches, LetsNoStallExcuseASlowCut) {
+  take("op1", 100, {{out1, pair(3)}}).pressed = due(100) - 501ms;
+  air();
+  record.stalls = {{due(100) - 400ms, due(100) - 100ms}};
+  EXPECT_TRUE(fails(kExpected, "amid 300 ms of stalls"));
 }
 
 TEST_F(JudgeSwitches, LetsNoStallExcuseAWrongCameraOrALostCut) {
   air();
   take("op1", 100, {{out1, pair(3)}});
-  record.stalls = record.slow_syncs = {{due(0), due(400)}};
+  record.stalls = {{due(0), due(400)}};
   EXPECT_GT(verdict().checks[kCameras].failures, 0);
 }
 
@@ -272,14 +276,15 @@ TEST_F(JudgeSwitches, WantsNineInTenTimelyExactSwitches) {
 
 TEST_F(JudgeSwitches, NeedsEachCameraFrameOnceForEachHub) {
   constexpr std::uint64_t kFrameBytes = 20'000;
-  EXPECT_EQ(needed_bytes(show, terms, record, terms.judged), 8 * kFrames * kFrameBytes);
+  EXPECT_EQ(total_of(needed_bytes(show, terms, record, terms.judged)), 8 * kFrames * kFrameBytes);
   show.productions.begin()->second.carried.clear();
-  EXPECT_EQ(needed_bytes(show, terms, record, terms.judged), 4 * kFrames * kFrameBytes);
+  EXPECT_EQ(total_of(needed_bytes(show, terms, record, terms.judged)), 4 * kFrames * kFrameBytes);
   take("op1", 400, {{out2, show.outputs.at(out1).initial}});
   take("op1", 300, {{out2, pair(4)}}, Result::kRefused);
   record.previews = {{.pressed = capture(10), .changes = {{out1, pair(3)}}, .result = Result::kAck},
                      {.pressed = capture(40), .changes = {{out1, {}}}, .result = Result::kAck}};
-  EXPECT_EQ(needed_bytes(show, terms, record, terms.judged), (4 * kFrames - 2 * 100 + 2 * 30) * kFrameBytes);
+  EXPECT_EQ(total_of(needed_bytes(show, terms, record, terms.judged)),
+            (4 * kFrames - 2 * 100 + 2 * 30) * kFrameBytes);
 }
 
 }  // namespace

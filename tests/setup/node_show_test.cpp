@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "io/host_name.h"
 #include "io/store.h"
 #include "migration/notes.h"
 #include "setup/founding.h"
@@ -15,6 +16,7 @@
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/shows.h"
+#include "show/version_mark.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
 
@@ -228,6 +230,36 @@ TEST_F(OldFolder, StartsNoRouterOnAFileThatTakesFromTheLastGoodOne) {
   EXPECT_TRUE(request);
 }
 
+TEST_F(OldFolder, StartsNoRouterOnAFileThatLacksWhatItsStoreHasLockedOrBooked) {
+  leave_store();
+  EXPECT_THAT(
+      verdict_on(replaced(first, "outputs = 3", R"(output = [{ name = "out1" }, { name = "out3" }])")),
+      HasSubstr("lacks an output of world that engineer has locked"));
+  EXPECT_THAT(verdict_on(replaced(first, "\"v2\"", "\"v9\"")), HasSubstr("that engineer has booked"));
+  EXPECT_EQ(verdict_on(first), "nothing was refused");
+}
+
+TEST_F(OldFolder, IsNotFoundedByARouterThatHasTheFirstReleasesBundleAndNoneOfItsStores) {
+  const fs::path bundle = scratch / "secrets/london/r1.bundle";
+  fs::remove_all(scratch / "secrets");
+  for (const std::string& router : kRouters) {
+    write_private_file(scratch / "secrets" / (router + ".bundle"),
+                       "version = 1\ncircle = 0\nsecret = \"" + std::string(64, 'a') + "\"\n");
+  }
+  const auto objection_at = [&](const std::string& router, const std::string& stores) {
+    const std::string text = "stores = \"" + stores + "\"\n" + first;
+    EXPECT_EQ(verdict_on(text, router), "nothing was refused");
+    return objection_to(text);
+  };
+  store = scratch / "old/london/r2/schedule.db";
+  leave_store();
+  EXPECT_THAT(objection_at("london/r2", "new"), HasSubstr("has no schedule of that release"));
+  EXPECT_THAT(objection_at("london/r1", "old"), HasSubstr("has no schedule of that release"));
+  fs::remove(bundle);
+  EXPECT_EQ(objection_at("london/r1", "old"), "");
+  EXPECT_EQ(objection_at("london/r2", "old"), "");
+}
+
 TEST_F(OldFolder, GoesByItsStoresIfNoFileWasKept) {
   leave_store();
   EXPECT_THAT(verdict_on(renamed), HasSubstr("has the production final, of which the store"));
@@ -350,6 +382,31 @@ TEST_F(Folder, NeverUndoesAnothersChange) {
   expect_running(farther, "");
   reload(replaced(farther, "outputs = 3", "outputs = 4"));
   EXPECT_TRUE(request);
+}
+
+TEST_F(Folder, ReloadsNoOldCopyThatHasReplacedAFileWhichWasApplied) {
+  apply_elsewhere(farther);
+  const std::string marked = with_mark(farther, in_force.show, in_force.number);
+  edit(marked);
+  node->take(in_force);
+  expect_running(farther, "");
+  reload(replaced(first, "outputs = 3", "outputs = 4"));
+  EXPECT_FALSE(request);
+  expect_running(farther, "set network: delay_ms = 70");
+  reload(replaced(marked, "delay_ms = 70", "delay_ms = 60"));
+  EXPECT_TRUE(request);
+}
+
+TEST_F(Folder, AFileThatWasReloadedMayBeEditedAndAppliedButNoOldCopyOfIt) {
+  reload(farther);
+  commit();
+  const auto undone = [&](const fs::path& path) {
+    return prepare_change(in_force, path, read_show_key(scratch / "secrets").value(), {.host = host_name()})
+        .undone;
+  };
+  edit(first);
+  EXPECT_THAT(undone(file), testing::IsEmpty());
+  EXPECT_THAT(undone(scratch.write("copy.toml", first)), testing::ElementsAre(HasSubstr("delay_ms = 70")));
 }
 
 TEST_F(Folder, AsksAgainAfterAnotherFileHasBeenRefusedButNotAfterItHasBeenApplied) {

@@ -28,6 +28,13 @@ std::string explain(schedule::Doubt doubt) {
            "start, which keeps its cameras, bookings and locks. The as-run log will then cover that time "
            "twice.";
   }
+  if (doubt == schedule::Doubt::kMixedStores) {
+    return "The stores of the earlier release do not share one history, so one may be a rehearsal's. Stop "
+           "that "
+           "router, empty its store and start it again. Or order a start, which takes the latest schedule of "
+           "the "
+           "history that most of them have, and puts the cuts of all three in the as-run log.";
+  }
   if (doubt == schedule::Doubt::kThirdMissing) {
     return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
            "switches, bookings and locks may be only on the third. Start that router, or order a start from "
@@ -141,13 +148,18 @@ std::string ProductionMember::what_it_lacks() const {
 
 std::string ProductionMember::explain_order(MonoTime now) const {
   const std::vector<Id> away = usher_.out_of_reach(now);
-  const std::string text =
-      away.size() < 2
-          ? explain(member_.doubt())
-          : fmt::format(
-                "It is held by {}, which do not answer. Start them, or order a start on the routers "
-                "that are here, which {}.",
-                list_names(node_.show(), away), loss_by_order(away.size()));
+  std::string text = explain(member_.doubt());
+  if (away.size() >= 2) {
+    text = fmt::format(
+        "It is held by {}, which do not answer. Start them, or order a start on the routers "
+        "that are here, which {}.",
+        list_names(node_.show(), away), loss_by_order(away.size()));
+  } else if (const NodeConfig* leaver = lookup(node_.show().nodes, member_.leaver().value_or(Id{}))) {
+    text = fmt::format(
+        "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
+        "switches. Start that router and the others on their own disks, or order a start from what is left.",
+        leaver->name);
+  }
   return text +
          (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer.");
 }
