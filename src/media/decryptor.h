@@ -1,32 +1,11 @@
 #pragma once
 
-#include <cstring>
 #include <map>
 
-#include "media/packet.h"
+#include "media/packet_run.h"
 #include "wire/keyring.h"
 
 namespace framelock {
-
-class Assembly;
-
-/// A packet whose header has been read, and is not yet to be believed.
-struct Packet {
-  PacketHeader header;
-  Bytes bytes;
-  Path path = kLan;  ///< By which it came.
-  /// A frame that has just taken this packet. Another merger shares that symbol, and does not decrypt it
-  /// again.
-  const Assembly* taken_by = nullptr;
-
-  static std::optional<Packet> parse(Bytes bytes, Path path = kLan) {
-    if (bytes.size() < kPacketOverhead || bytes[0] != kWireVersion) return std::nullopt;
-    std::optional<Packet> packet = Packet{.bytes = bytes, .path = path};
-    std::memcpy(&packet->header, bytes.data(), sizeof(PacketHeader));
-    return packet;
-  }
-  std::size_t payload_bytes() const { return bytes.size() - kPacketOverhead; }
-};
 
 /// Authenticates and decrypts packets for one thread. It remembers only keys that have opened a packet.
 class Decryptor {
@@ -42,6 +21,14 @@ class Decryptor {
   bool is_authentic(const Packet& packet) {
     scratch_.resize(packet.bytes.size());
     return decrypt(packet, scratch_.data());
+  }
+
+  /// Whether any of its packets is.
+  bool is_authentic(const PacketRun& run) {
+    for (std::size_t at = 0; at < run.size; ++at) {
+      if (is_authentic(run[at])) return true;
+    }
+    return false;
   }
 
   /// Whether it names a session that has been authenticated. Nobody off the path can guess one.

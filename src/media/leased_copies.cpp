@@ -4,15 +4,15 @@
 
 namespace framelock {
 
-FrameSlot* LeasedCopies::take(MonoTime now, const Packet& packet, FrameWindow window) {
-  const PacketHeader& header = packet.header;
+Taken LeasedCopies::take(MonoTime now, const PacketRun& run, FrameWindow window) {
+  const PacketHeader& header = run.header;
   for (std::size_t at = 0; at < kMostVersions; ++at) {
     if (at == mergers_.size()) mergers_.emplace_back(pool_, decryptor_, counters_);
     const FrameSlot* slot = mergers_[at].find(header.flow, header.frame());
-    if (slot == nullptr || slot->version == header.version) return mergers_[at].take(now, packet, window);
+    if (slot == nullptr || slot->version == header.version) return mergers_[at].take(now, run, window);
   }
-  counters_.add(Count::kOtherVersion);
-  return nullptr;
+  counters_.add(Count::kOtherVersion, run.size);
+  return {};
 }
 
 GrainPtr LeasedCopies::find(Id flow, FrameNumber frame, std::optional<std::uint32_t> salt, bool may_decode) {

@@ -17,7 +17,7 @@ class LeasedCopies {
       : pool_(std::move(pool)), decryptor_(decryptor), counters_(counters) {}
 
   /// As Merger::take.
-  FrameSlot* take(MonoTime now, const Packet& packet, FrameWindow window);
+  Taken take(MonoTime now, const PacketRun& run, FrameWindow window);
   /// The `preferred` whole version of the frame, of those that were joined with `salt` if one is given. Or
   /// null.
   GrainPtr find(Id flow, FrameNumber frame, std::optional<std::uint32_t> salt, bool may_decode);

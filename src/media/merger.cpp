@@ -19,51 +19,56 @@ bool gives_way(const FrameSlot& slot, const PacketHeader& header) {
 
 }  // namespace
 
-FrameSlot* Merger::refuse(Count why) {
-  counters_.add(why);
-  return nullptr;
+Taken Merger::refuse(const PacketRun& run, Count why) {
+  counters_.add(why, run.size);
+  return {};
 }
 
-FrameSlot* Merger::take(MonoTime now, const Packet& packet, FrameWindow window, Id account) {
-  const PacketHeader& header = packet.header;
-  if (header.scan == 0) return merge(now, packet, window, account);
-  if (!window.contains(header.frame())) return refuse(Count::kUntimely);
+Taken Merger::take(MonoTime now, const PacketRun& run, FrameWindow window, Id account) {
+  const PacketHeader& header = run.header;
+  if (header.scan == 0) return merge(now, run, header, window, account);
+  if (!window.contains(header.frame())) return refuse(run, Count::kUntimely);
 
   Scan* scan = scans_.find(header);
   const bool names_frame = header.frame_bytes != 0 && (scan == nullptr || scan->frame_bytes == 0);
-  if ((scan == nullptr || names_frame) && !decryptor_.is_authentic(packet)) return refuse(Count::kForged);
+  if ((scan == nullptr || names_frame) && !decryptor_.is_authentic(run)) return refuse(run, Count::kForged);
   if (scan == nullptr) scan = scans_.open(header);
-  if (scan == nullptr) return refuse(Count::kOtherVersion);
+  if (scan == nullptr) return refuse(run, Count::kOtherVersion);
   if (names_frame) {
     scan->frame_bytes = header.frame_bytes;
     scan->version = header.version;
   }
-  if (scan->frame_bytes == 0) {
-    hold_slice(*scan, packet, account);
-    return nullptr;
-  }
+  if (scan->frame_bytes == 0) return {nullptr, hold_slices(*scan, run, account)};
 
-  Packet named = packet;
+  PacketHeader named = header;
   if (header.frame_bytes == 0) {
-    named.header.frame_bytes = scan->frame_bytes;
-    named.header.version = scan->version;
+    named.frame_bytes = scan->frame_bytes;
+    named.version = scan->version;
   }
-  FrameSlot* const merged = merge(now, named, window, account);
+  Taken taken = merge(now, run, named, window, account);
   FrameSlot* const joined =
       scan->store ? join_slices(now, *scan, find(header.flow, header.frame())) : nullptr;
-  return merged != nullptr ? merged : joined;
+  if (taken.slot == nullptr) taken.slot = joined;
+  return taken;
 }
 
-void Merger::hold_slice(Scan& scan, const Packet& packet, Id account) {
-  const std::uint32_t index = packet.header.index;
-  if (packet.payload_bytes() != pool_->symbol_bytes() || index >= kMaxFrameBytes / pool_->symbol_bytes())
-    return counters_.add(Count::kMalformed);
-  if (scan.waiting.contains(index)) return counters_.add(Count::kCopies);
+PacketSet Merger::hold_slices(Scan& scan, const PacketRun& run, Id account) {
+  if (run.payload_bytes() != pool_->symbol_bytes()) return refuse(run, Count::kMalformed).gained;
   if (!scan.store) scan.store = std::make_shared<Symbols>(pool_, account);
-  const std::uint8_t* symbol = decrypt_into(*scan.store, packet);
-  if (symbol == nullptr) return;
-  scan.waiting.emplace(index, symbol);
-  counters_.add(Count::kPacketsMerged);
+  PacketSet gained = 0;
+  for (std::size_t at = 0; at < run.size; ++at) {
+    const std::uint32_t index = run.index_of(at);
+    if (index >= kMaxFrameBytes / pool_->symbol_bytes()) {
+      counters_.add(Count::kMalformed);
+    } else if (scan.waiting.contains(index)) {
+      counters_.add(Count::kCopies);
+    } else if (const std::uint8_t* symbol = decrypt_into(*scan.store, run[at])) {
+      scan.waiting.emplace(index, symbol);
+      gained |= PacketSet{1} << at;
+    }
+  }
+  counters_.add(Count::kPacketsMerged, std::popcount(gained));
+  return gained;
 }
 
 FrameSlot* Merger::join_slices(MonoTime now, Scan& scan, FrameSlot* slot) {
@@ -96,47 +101,50 @@ const std::uint8_t* Merger::decrypt_into(Symbols& store, const Packet& packet) {
   return symbol;
 }
 
-FrameSlot* Merger::merge(MonoTime now, const Packet& packet, FrameWindow window, Id account) {
-  const PacketHeader& header = packet.header;
-  if (packet.payload_bytes() != payload_bytes(header.frame_bytes, pool_->symbol_bytes()))
-    return refuse(Count::kMalformed);
-  if (!window.contains(header.frame())) return refuse(Count::kUntimely);
+Taken Merger::merge(MonoTime now, const PacketRun& run, const PacketHeader& header, FrameWindow window,
+                    Id account) {
+  if (run.payload_bytes() != payload_bytes(header.frame_bytes, pool_->symbol_bytes()))
+    return refuse(run, Count::kMalformed);
+  if (!window.contains(header.frame())) return refuse(run, Count::kUntimely);
 
   FrameSlot* slot = find(header.flow, header.frame());
   if (slot != nullptr && gives_way(*slot, header)) slot = nullptr;
   if (slot == nullptr) {
-    if (header.frame_bytes == 0 || header.frame_bytes > kMaxGrainBytes ||
-        !Shape(header.frame_bytes, pool_->symbol_bytes()).is_valid(header.index)) {
-      return refuse(Count::kMalformed);
-    }
+    if (header.frame_bytes == 0 || header.frame_bytes > kMaxGrainBytes) return refuse(run, Count::kMalformed);
   } else if (slot->closed) {
-    return refuse(Count::kUntimely);
+    return refuse(run, Count::kUntimely);
   } else if (slot->assembly->version() != header.version || slot->assembly->bytes() != header.frame_bytes) {
-    return refuse(Count::kOtherVersion);
-  } else if (!slot->assembly->shape().is_valid(header.index)) {
-    return refuse(Count::kMalformed);
-  } else if (!slot->assembly->needs(header.index)) {
-    return refuse(Count::kCopies);
+    return refuse(run, Count::kOtherVersion);
   }
 
+  const Shape shape =
+      slot != nullptr ? slot->assembly->shape() : Shape(header.frame_bytes, pool_->symbol_bytes());
   auto fresh = slot == nullptr ? std::make_shared<Symbols>(pool_, account, header.frame_bytes) : nullptr;
-  const std::uint8_t* symbol = nullptr;
-  if (packet.taken_by == nullptr) {
-    symbol = decrypt_into(fresh ? *fresh : slot->assembly->store(), packet);
-    if (symbol == nullptr) return nullptr;
+  PacketSet gained = 0;
+  for (std::size_t at = 0; at < run.size; ++at) {
+    const std::uint32_t index = run.index_of(at);
+    if (!shape.is_valid(index) || (slot != nullptr && !slot->assembly->needs(index))) {
+      counters_.add(shape.is_valid(index) ? Count::kCopies : Count::kMalformed);
+      continue;
+    }
+    const std::uint8_t* symbol = nullptr;
+    if ((run.taken >> at & 1) == 0) {
+      symbol = decrypt_into(slot == nullptr ? *fresh : slot->assembly->store(), run[at]);
+      if (symbol == nullptr) continue;
+    }
+    if (slot == nullptr) {
+      slot = &claim(header.flow, header.frame(), window);
+      slot->version = header.version;
+      slot->assembly.emplace(fresh, header.frame_bytes, header.version);
+    }
+    symbol != nullptr ? slot->assembly->put(index, symbol) : slot->assembly->put_from(*run.taken_by, index);
+    gained |= PacketSet{1} << at;
   }
-
-  if (fresh) {
-    slot = &claim(header.flow, header.frame(), window);
-    slot->version = header.version;
-    slot->assembly.emplace(std::move(fresh), header.frame_bytes, header.version);
-  }
-  symbol != nullptr ? slot->assembly->put(header.index, symbol)
-                    : slot->assembly->put_from(*packet.taken_by, header.index);
+  if (gained == 0) return {};
   slot->last_arrival = now;
-  counters_.add(Count::kPacketsMerged);
+  counters_.add(Count::kPacketsMerged, std::popcount(gained));
   if (slot->assembly->grain()) counters_.add(Count::kFramesMerged);
-  return slot;
+  return {slot, gained};
 }
 
 bool Merger::rebuild(FrameSlot& slot) {

@@ -42,14 +42,19 @@ struct FrameWindow {
   bool contains(FrameNumber frame) const { return frame >= first && frame <= last; }
 };
 
+/// What a merger made of a run.
+struct Taken {
+  FrameSlot* slot = nullptr;  ///< Null unless it gained, as it does not by slices that must wait.
+  PacketSet gained = 0;       ///< The packets that were authentic and new, such slices included.
+};
+
 class Merger {
  public:
   Merger(std::shared_ptr<SymbolPool> pool, Decryptor& decryptor, Counters& counters)
       : pool_(std::move(pool)), decryptor_(decryptor), counters_(counters) {}
 
-  /// Takes a symbol whose sender may send its flow. Returns its slot if that gained by it, as it does not by
-  /// a slice that must wait. Its memory is charged to `account` (media/pool.h).
-  FrameSlot* take(MonoTime now, const Packet& packet, FrameWindow window, Id account = {});
+  /// Takes symbols whose sender may send their flow. Their memory is charged to `account` (media/pool.h).
+  Taken take(MonoTime now, const PacketRun& run, FrameWindow window, Id account = {});
   /// What a frame still lacks.
   Nack nack(Id flow, FrameNumber frame);
 
@@ -66,11 +71,12 @@ class Merger {
     /// The frames that a sweep has yet to close. They are few, and the other slots are seldom in cache.
     std::vector<FrameNumber> open;
   };
-  FrameSlot* refuse(Count why);
-  FrameSlot* merge(MonoTime now, const Packet& packet, FrameWindow window, Id account);
+  Taken refuse(const PacketRun& run, Count why);
+  /// `header` is the run's, with the frame's size and version if they are slices.
+  Taken merge(MonoTime now, const PacketRun& run, const PacketHeader& header, FrameWindow window, Id account);
   /// Returns where the symbol now lies, or null.
   const std::uint8_t* decrypt_into(Symbols& store, const Packet& packet);
-  void hold_slice(Scan& scan, const Packet& packet, Id account);
+  PacketSet hold_slices(Scan& scan, const PacketRun& run, Id account);
   FrameSlot* join_slices(MonoTime now, Scan& scan, FrameSlot* slot);
   FrameSlot& claim(Id flow, FrameNumber frame, FrameWindow window);
 

@@ -55,8 +55,8 @@ class Observer {
 
   // At a receiver.
 
-  /// Any packet of a picture, which may yet be forged.
-  virtual void on_picture_packet(MonoTime /*now*/, const Packet& /*packet*/, FrameWindow /*window*/) {}
+  /// Any packets of a picture, which may yet be forged.
+  virtual void on_picture_run(MonoTime /*now*/, const PacketRun& /*run*/, FrameWindow /*window*/) {}
   virtual void on_marker(MonoTime /*now*/, const PacketHeader& /*header*/) {}
   virtual void on_receipt_withheld(Id /*output*/, FrameNumber /*frame*/) {}
   virtual void on_playout(const Playout& /*playout*/) {}

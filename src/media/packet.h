@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <cstring>
 
 #include "media/shape.h"
 #include "show/show.h"
@@ -39,6 +40,18 @@ struct PacketHeader {
 
   FrameNumber frame() const { return FrameNumber{frame_high} << 32 | frame_low; }
 
+  bool is_in_run_with(PacketHeader other) const {
+    other.counter = counter;
+    other.index = index;
+    return *this == other;
+  }
+  bool operator==(const PacketHeader&) const = default;
+
+  static PacketHeader at(const std::uint8_t* packet) {
+    PacketHeader header;
+    std::memcpy(&header, packet, sizeof header);
+    return header;
+  }
   static PacketHeader of(PacketKind kind, Id flow, FrameNumber frame) {
     return {.kind = kind,
             .frame_high = static_cast<std::uint16_t>(frame >> 32),

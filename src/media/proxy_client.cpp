@@ -16,14 +16,14 @@ void ProxyWorker::refresh(MonoTime now) {
   window_ = FrameWindow::around(kit_.rate, kit_.timebase.show(now), kTileLife);
 }
 
-void ProxyWorker::on_packet(MonoTime now, const Packet& packet) {
-  const Flow* flow = lookup(watched_->flows, packet.header.flow);
-  const NodeConfig* sender = flow != nullptr ? lookup(watched_->show->nodes, packet.header.sender) : nullptr;
+void ProxyWorker::on_run(MonoTime now, const PacketRun& run) {
+  const Flow* flow = lookup(watched_->flows, run.header.flow);
+  const NodeConfig* sender = flow != nullptr ? lookup(watched_->show->nodes, run.header.sender) : nullptr;
   if (flow == nullptr) {
-    kit_.counters.add(Count::kCopies);  // It was on its way when the watching ended.
-  } else if (packet.header.kind != PacketKind::kSource || sender == nullptr || !sender->sends(*flow)) {
-    kit_.counters.add(Count::kForged);
-  } else if (FrameSlot* slot = merger_.take(now, packet, window_, flow->site);
+    kit_.counters.add(Count::kCopies, run.size);  // It was on its way when the watching ended.
+  } else if (run.header.kind != PacketKind::kSource || sender == nullptr || !sender->sends(*flow)) {
+    kit_.counters.add(Count::kForged, run.size);
+  } else if (FrameSlot* slot = merger_.take(now, run, window_, flow->site).slot;
              slot != nullptr && merger_.rebuild(*slot)) {
     Tile tile{flow->source, slot->frame};
     slot->grain()->copy_to(tile.jpeg);

@@ -32,7 +32,7 @@ class ProxyWorker final : public MediaWorker {
  private:
   void refresh(MonoTime now) override;
   void on_relock() override {}
-  void on_packet(MonoTime now, const Packet& packet) override;
+  void on_run(MonoTime now, const PacketRun& run) override;
   MonoTime on_poll(MonoTime now) override;
 
   Shared& shared_;

@@ -4,7 +4,7 @@
 #include <limits>
 #include <map>
 
-#include "media/packet.h"
+#include "media/packet_run.h"
 #include "media/standstills.h"
 #include "node/channel.h"
 
@@ -57,17 +57,17 @@ class TrafficLog {
   /// A packet's delay is believed only if it is the newest on its path, and authentic. Otherwise one flipped
   /// bit, or a replay, would look like a queue. That costs one decryption for each batch.
   template <class IsAuthentic>
-  void add_arrival(const PacketHeader& header, Path path, std::uint32_t arrived_us,
-                   IsAuthentic&& is_authentic) {
+  void add_arrival(const PacketRun& run, std::uint32_t arrived_us, IsAuthentic&& is_authentic) {
+    const PacketHeader& header = run.header;
     constexpr std::uint32_t kSilenceUs = 30'000;
     constexpr std::int32_t kMemoryUs = 1'000'000;
     const auto delay_us = static_cast<std::int32_t>(arrived_us - header.sent_us);
     if (delay_us < -kMemoryUs || delay_us > kMemoryUs)
       return;  // It would displace a current interval's count.
-    TrafficCount& count = count_for(header.sender, path, header.sent_us);
-    ++count.packets;
+    TrafficCount& count = count_for(header.sender, run.path, header.sent_us);
+    count.packets += run.size;
     count.most_us = std::max(count.most_us, delay_us);
-    std::uint32_t& newest_us = newest_us_[{header.sender, path}];
+    std::uint32_t& newest_us = newest_us_[{header.sender, run.path}];
     if (newest_us - header.sent_us < 2U * kMemoryUs || !is_authentic()) return;
     count.ends_silence = count.ends_silence || header.sent_us - newest_us > kSilenceUs;
     newest_us = header.sent_us;

@@ -23,20 +23,15 @@ bool MediaWorker::prepare(MonoTime now) {
 void MediaWorker::receive(MonoTime now, const Batch& batch) {
   if (!prepare(now)) return;
   const std::uint32_t arrived_us = stamp_us(kit_.timebase.show(now));
-  batch.for_each_packet([&](Bytes bytes) {
-    const Bytes rest(bytes.end(), batch.bytes.end());
-    prefetch(rest.first(std::min(rest.size(), bytes.size())));
-    const auto packet = Packet::parse(bytes, batch.path);
-    if (!packet) return kit_.counters.add(Count::kMalformed);
-    if (packet->header.kind == PacketKind::kKeepalive) return on_keepalive(now, *packet, batch.peer);
-    on_packet(now, *packet);
-    const PacketHeader& header = packet->header;
+  const std::size_t malformed = for_each_run(batch, [&](const PacketRun& run) {
+    if (run.header.kind == PacketKind::kKeepalive)
+      return run.for_each_packet([&](const Packet& packet) { on_keepalive(now, packet, batch.peer); });
+    on_run(now, run);
     // Copies are dropped undecrypted, so a sender whose twin always comes first would never become known.
-    if (batch.path != kLan && (kit_.decryptor.knows(header) || kit_.decryptor.is_authentic(*packet))) {
-      kit_.arrived.add_arrival(header, batch.path, arrived_us,
-                               [&] { return kit_.decryptor.is_authentic(*packet); });
-    }
+    if (batch.path != kLan && (kit_.decryptor.knows(run.header) || kit_.decryptor.is_authentic(run)))
+      kit_.arrived.add_arrival(run, arrived_us, [&] { return kit_.decryptor.is_authentic(run); });
   });
+  kit_.counters.add(Count::kMalformed, malformed);
 }
 
 MonoTime MediaWorker::poll(MonoTime now) {

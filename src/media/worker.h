@@ -27,7 +27,7 @@ class MediaWorker : public Actor {
   virtual void refresh(MonoTime now) = 0;
   /// Show time has stepped, so frame numbers from before mean nothing.
   virtual void on_relock() = 0;
-  virtual void on_packet(MonoTime now, const Packet& packet) = 0;
+  virtual void on_run(MonoTime now, const PacketRun& run) = 0;
   virtual void on_keepalive(MonoTime /*now*/, const Packet& /*packet*/, const Address& /*from*/) {
     kit_.counters.add(Count::kForged);
   }

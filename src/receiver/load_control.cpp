@@ -20,27 +20,27 @@ constexpr Duration kFastGrowth = 6ms;
 
 }  // namespace
 
-void LoadControl::on_packet(ShowTime arrived, const Packet& packet, Replicas replicas, bool is_new) {
-  const PacketHeader& header = packet.header;
+void LoadControl::on_run(ShowTime arrived, const PacketRun& run, Replicas replicas, bool is_new) {
+  const PacketHeader& header = run.header;
   if (const std::tuple batch(header.sender, header.flow, header.sent_us, arrived); batch != batch_) {
-    if (!is_new && !decryptor_->is_authentic(packet)) return;
+    if (!is_new && !decryptor_->is_authentic(run)) return;
     batch_ = batch;
     const Duration way = static_cast<std::int32_t>(stamp_us(arrived) - header.sent_us) * 1us;
     const ShowTime sent = std::chrono::floor<std::chrono::microseconds>(arrived) - way;
-    meter_.begin_batch(header.sender, packet.path, sent, arrived);
+    meter_.begin_batch(header.sender, run.path, sent, arrived);
     if (is_new) meter_.on_new_packet(header);
     Flow& flow = flows_[header.flow];
     flow.replicas = replicas;
     flow.heard = last_arrival_ = arrived;
     replicas_.on_batch(header.flow, replicas, header.sender);
     batch_cost_ = header.sender == replicas.first ? &flow.of_first : &flow.of_standby;
-    batch_cost_->on_batch(packet);
+    batch_cost_->on_batch(run);
   }
-  batch_cost_->bytes_since += static_cast<double>(packet.payload_bytes());
-  meter_.add_bytes(packet.payload_bytes());
+  batch_cost_->bytes_since += static_cast<double>(run.size * run.payload_bytes());
+  meter_.add_bytes(run.size * run.payload_bytes());
 }
 
-void LoadControl::Cost::on_batch(const Packet& first) {
+void LoadControl::Cost::on_batch(const PacketRun& first) {
   if (first.header.frame() <= newest) return;
   newest = first.header.frame();
   const double with_parity = std::exchange(bytes_since, 0);

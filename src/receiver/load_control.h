@@ -18,10 +18,10 @@ class LoadControl {
 
   explicit LoadControl(Decryptor& decryptor) : decryptor_(&decryptor) {}
 
-  /// A packet of a picture in the frame window, from one of its replicas. Unless the frame has taken it as
-  /// new, it may be forged or replayed.
-  void on_packet(ShowTime arrived, const Packet& packet, Replicas replicas, bool is_new);
-  /// That packet was the last that its frame needed.
+  /// Packets of a picture in the frame window, from one of its replicas. Unless the frame has taken some as
+  /// new, they may be forged or replayed.
+  void on_run(ShowTime arrived, const PacketRun& run, Replicas replicas, bool is_new);
+  /// That run was the last that its frame needed.
   void on_whole_frame(const PacketHeader& header) { replicas_.on_whole_frame(header.flow, header.sender); }
   /// Part of a picture has come, and the rest has been asked for again.
   void on_gap() { budget_.on_gap(); }
@@ -43,7 +43,7 @@ class LoadControl {
     double bytes_since = 0;  ///< Since that one began to come.
     double mean = 0;         ///< Of the last few frames.
 
-    void on_batch(const Packet& first);
+    void on_batch(const PacketRun& first);
   };
   struct Flow {
     Replicas replicas;

@@ -12,12 +12,12 @@ GrainPtr whole_copy(Merger& merger, Id flow, FrameNumber frame) {
 
 }  // namespace
 
-FrameSlot* OutputMerger::take(MonoTime now, const Packet& packet, FrameWindow window) {
-  const PacketHeader& header = packet.header;
-  if (is_leased(header.version)) return leased_.take(now, packet, window);
-  if (FrameSlot* slot = committed_.take(now, packet, window)) return slot;
+Taken OutputMerger::take(MonoTime now, const PacketRun& run, FrameWindow window) {
+  const PacketHeader& header = run.header;
+  if (is_leased(header.version)) return leased_.take(now, run, window);
+  if (const Taken taken = committed_.take(now, run, window); taken.slot != nullptr) return taken;
   const FrameSlot* first = committed_.find(header.flow, header.frame());
-  return first != nullptr && first->version != header.version ? rivals_.take(now, packet, window) : nullptr;
+  return first != nullptr && first->version != header.version ? rivals_.take(now, run, window) : Taken{};
 }
 
 void OutputMerger::sweep(FrameWindow window, const std::function<bool(Id, FrameSlot&)>& is_done) {

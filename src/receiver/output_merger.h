@@ -18,7 +18,7 @@ class OutputMerger {
 
   // As in Merger.
 
-  FrameSlot* take(MonoTime now, const Packet& packet, FrameWindow window);
+  Taken take(MonoTime now, const PacketRun& run, FrameWindow window);
   void sweep(FrameWindow window, const std::function<bool(Id flow, FrameSlot& slot)>& is_done);
 
   bool has_any(Id output, FrameNumber frame);

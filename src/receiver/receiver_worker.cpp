@@ -90,35 +90,39 @@ void ReceiverWorker::on_relock() {
   next_due_ = next_asking_ = next_keepalives_ = {};
 }
 
-void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
-  const PacketHeader& header = packet.header;
+void ReceiverWorker::on_run(MonoTime now, const PacketRun& run) {
+  const PacketHeader& header = run.header;
   Feed* feed = lookup(feeds_, header.flow);
   if (feed != nullptr && feed->twin &&
       (header.kind == PacketKind::kTwinNote || header.kind == PacketKind::kWord)) {
-    if (const auto word = feed->twin->hear(packet, window_)) feed->settings.hear(word->frame, word->settings);
-    return;
+    return run.for_each_packet([&](const Packet& packet) {
+      if (const auto word = feed->twin->hear(packet, window_))
+        feed->settings.hear(word->frame, word->settings);
+    });
   }
   if (header.kind == PacketKind::kTwinNote)
-    return kit_.counters.add(show_->nodes.contains(header.sender) ? Count::kCopies : Count::kForged);
-  if (feed == nullptr) return kit_.counters.add(Count::kForged);
+    return kit_.counters.add(show_->nodes.contains(header.sender) ? Count::kCopies : Count::kForged,
+                             run.size);
+  if (feed == nullptr) return kit_.counters.add(Count::kForged, run.size);
   if (std::ranges::count(feed->output->replicas, header.sender) == 0) {
     // A router and this receiver hear at different moments that a seat has changed hands.
     const NodeConfig* sender = lookup(show_->nodes, header.sender);
     const bool is_router = sender != nullptr && sender->role == Role::kRouter;
-    return kit_.counters.add(is_router && kit_.decryptor.is_authentic(packet) ? Count::kUntimely
-                                                                              : Count::kForged);
+    return kit_.counters.add(
+        is_router && kit_.decryptor.is_authentic(run) ? Count::kUntimely : Count::kForged, run.size);
   }
   if (header.kind == PacketKind::kOutput) {
     const bool is_late = header.frame() < feed->next;
-    const FrameSlot* slot = is_late ? nullptr : merger_.take(now, packet, window_);
+    const auto [slot, gained] = is_late ? Taken{} : merger_.take(now, run, window_);
     // A stamp has only the low bits of its time, so an old replay may seem to be of any age.
     if (feed->flow.essence == Essence::kPicture && window_.contains(header.frame()))
-      load_.on_packet(kit_.timebase.show(now), packet, feed->replicas(), slot != nullptr);
-    Packet seen = packet;
+      load_.on_run(kit_.timebase.show(now), run, feed->replicas(), slot != nullptr);
+    PacketRun seen = run;
     if (is_late) {
-      kit_.counters.add(Count::kUntimely);
+      kit_.counters.add(Count::kUntimely, run.size);
     } else if (slot != nullptr) {
-      if (header.scan == 0) seen.taken_by = &*slot->assembly;
+      seen.taken_by = &*slot->assembly;
+      seen.taken = header.scan == 0 ? gained : 0;
       if (slot->assembly->has_enough()) load_.on_whole_frame(header);
       const ShowTime time = kit_.timebase.show(now);
       feed->nacks.on_packet(time, header.frame());
@@ -127,11 +131,11 @@ void ReceiverWorker::on_packet(MonoTime now, const Packet& packet) {
     }
     if (!is_late && window_.contains(header.frame()))
       feed->receipts->on_packet(header.frame(), header.sender == feed->standby);
-    kit_.observer->on_picture_packet(now, seen, window_);
-  } else if (header.kind != PacketKind::kRepeat || packet.payload_bytes() != 0) {
-    kit_.counters.add(Count::kMalformed);
-  } else if (std::uint8_t nothing = 0; !kit_.decryptor.decrypt(packet, &nothing)) {
-    kit_.counters.add(Count::kForged);
+    kit_.observer->on_picture_run(now, seen, window_);
+  } else if (header.kind != PacketKind::kRepeat || run.payload_bytes() != 0) {
+    kit_.counters.add(Count::kMalformed, run.size);
+  } else if (!kit_.decryptor.is_authentic(run)) {
+    kit_.counters.add(Count::kForged, run.size);
   } else if (window_.contains(header.frame())) {
     feed->markers.emplace(header.frame(), header.sender);
     feed->settings.hear(header.frame(), header.version);

@@ -95,7 +95,7 @@ class ReceiverWorker final : public MediaWorker {
 
   void refresh(MonoTime now) override;
   void on_relock() override;
-  void on_packet(MonoTime now, const Packet& packet) override;
+  void on_run(MonoTime now, const PacketRun& run) override;
   MonoTime on_poll(MonoTime now) override;
 
   Duration window_of(const Feed& feed) const { return feed.window.at(kit_.rate, feed.next); }

@@ -82,22 +82,24 @@ void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
   gatherer_.follow(*plan_->show, plan_->backlogs);
 }
 
-void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
-  const PacketHeader& header = packet.header;
+void RouterWorker::on_run(MonoTime now, const PacketRun& run) {
+  const PacketHeader& header = run.header;
   newest_read_ = std::max(newest_read_, now);
   oldest_read_ = std::min(oldest_read_, now);
   const Flow* flow = lookup(plan_->show->flows, header.flow);
   const NodeConfig* sender = lookup(plan_->show->nodes, header.sender);
-  if (flow == nullptr || sender == nullptr) return kit_.counters.add(Count::kForged);
+  if (flow == nullptr || sender == nullptr) return kit_.counters.add(Count::kForged, run.size);
   const bool is_neighbour = sender->role == Role::kRouter && sender->site == kit_.site;
-  if (is_neighbour && header.kind == PacketKind::kFetch)
-    return relay_.answer(now, *sender, packet, shared_.is_lan_crowded);
+  if (is_neighbour && header.kind == PacketKind::kFetch) {
+    return run.for_each_packet(
+        [&](const Packet& fetch) { relay_.answer(now, *sender, fetch, shared_.is_lan_crowded); });
+  }
   const bool is_relayed = is_neighbour && header.kind == PacketKind::kRelay;
   if (!is_relayed && !(header.kind == PacketKind::kSource && sender->sends(*flow)))
-    return kit_.counters.add(Count::kForged);
+    return kit_.counters.add(Count::kForged, run.size);
 
-  FrameSlot* slot = shares_.take(now, packet, window_, flow->site);
-  if (slot == nullptr) return note_if_too_late(now, packet);
+  FrameSlot* slot = shares_.take(now, run, window_, flow->site).slot;
+  if (slot == nullptr) return note_if_too_late(now, run);
   if (slot->reached_hub == ShowTime{}) {
     shared_.frames.begin(flow->id, slot->frame);
     slot->first_sent_us = header.sent_us;
@@ -109,9 +111,9 @@ void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
     slot->has_relayed = true;
     reached_hub -= transit;
   } else {
-    if (packet.path != kLan) slot->transit = std::max(slot->transit, transit);
-    slot->reached_by[packet.path] = reached_hub;
-    slot->transit_by[packet.path] = transit;
+    if (run.path != kLan) slot->transit = std::max(slot->transit, transit);
+    slot->reached_by[run.path] = reached_hub;
+    slot->transit_by[run.path] = transit;
     slot->was_sent_again |=
         static_cast<std::int32_t>(header.sent_us - slot->first_sent_us) * 1us > kLongestSending;
   }
@@ -120,12 +122,12 @@ void RouterWorker::on_packet(MonoTime now, const Packet& packet) {
 }
 
 /// The rest of a frame that has been let go shows that it was held up, and not lost.
-void RouterWorker::note_if_too_late(MonoTime now, const Packet& packet) {
-  const PacketHeader& header = packet.header;
+void RouterWorker::note_if_too_late(MonoTime now, const PacketRun& run) {
+  const PacketHeader& header = run.header;
   if (header.frame() >= oldest_due_ || header.kind != PacketKind::kSource) return;
   FrameSlot* slot = shares_.find(header.flow, header.frame());
   if (slot == nullptr || !slot->closed || now - slot->last_arrival < kQuiet ||
-      !kit_.decryptor.is_authentic(packet))
+      !kit_.decryptor.is_authentic(run))
     return;
   slot->last_arrival = now;
   slot->reached_hub = kit_.timebase.show(now);

@@ -24,7 +24,7 @@ class RouterWorker final : public MediaWorker {
  private:
   void refresh(MonoTime now) override;
   void on_relock() override { outputs_.restart(); }
-  void on_packet(MonoTime now, const Packet& packet) override;
+  void on_run(MonoTime now, const PacketRun& run) override;
   void on_keepalive(MonoTime now, const Packet& packet, const Address& from) override;
   MonoTime on_poll(MonoTime now) override;
 
@@ -32,7 +32,7 @@ class RouterWorker final : public MediaWorker {
   MonoTime gather_backlogs(ShowTime now);
   void measure_lag(MonoTime now);
   bool only_stands_by(const Need& need) const;
-  void note_if_too_late(MonoTime now, const Packet& packet);
+  void note_if_too_late(MonoTime now, const PacketRun& run);
   void publish(Id flow, const FrameSlot& slot);
 
   RouterShared& shared_;

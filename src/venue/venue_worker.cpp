@@ -136,8 +136,8 @@ void VenueWorker::on_relock() {
   next_capture_ = 0;
 }
 
-void VenueWorker::on_packet(MonoTime /*now*/, const Packet& /*packet*/) {
-  kit_.counters.add(Count::kMalformed);  // Nobody has reason to send here.
+void VenueWorker::on_run(MonoTime /*now*/, const PacketRun& run) {
+  kit_.counters.add(Count::kMalformed, run.size);  // Nobody has reason to send here.
 }
 
 MonoTime VenueWorker::on_poll(MonoTime now) {

@@ -55,7 +55,7 @@ class VenueWorker final : public MediaWorker {
 
   void refresh(MonoTime now) override;
   void on_relock() override;
-  void on_packet(MonoTime now, const Packet& packet) override;
+  void on_run(MonoTime now, const PacketRun& run) override;
   MonoTime on_poll(MonoTime now) override;
 
   void find_synthetic();

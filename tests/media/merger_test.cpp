@@ -53,7 +53,7 @@ class Merging : public testing::Test {
 
   void take(const std::vector<Buffer>& packets) {
     for (const Buffer& bytes : packets) {
-      if (const auto packet = Packet::parse(bytes)) merger.take({}, *packet, window);
+      if (const auto packet = Packet::parse(bytes)) merger.take({}, PacketRun(*packet), window);
     }
   }
   Buffer merged(FrameNumber frame) {
@@ -89,10 +89,14 @@ RC_GTEST_FIXTURE_PROP(Merging, SlicesJoinTheirOwnPictureAndNoOtherInAnyOrder,
 TEST_F(Merging, ASecondMergerSharesWhatTheFirstHasDecryptedAndOutlivesIt) {
   Merger second{pool, decryptor, counters};
   for (const Buffer& bytes : packets) {
-    Packet packet = *Packet::parse(bytes);
+    PacketRun run(*Packet::parse(bytes));
     // The first misses one, which the second decrypts for itself.
-    if (packet.header.index != 2) packet.taken_by = &*merger.take({}, packet, window)->assembly;
-    second.take({}, packet, window);
+    if (run.header.index != 2) {
+      const auto [slot, gained] = merger.take({}, run, window);
+      run.taken_by = &*slot->assembly;
+      run.taken = gained;
+    }
+    second.take({}, run, window);
   }
   const GrainPtr shared = second.find(kCamera, 100)->grain();
   ASSERT_NE(shared, nullptr);
@@ -118,11 +122,11 @@ TEST_F(Merging, OneVenueCannotSpendAnothersMemory) {
   for (const std::size_t claimed_bytes : {20'000, 1'000'000}) {
     for (FrameNumber frame = window.first; frame <= window.last; ++frame) {
       for (const Buffer& bytes : packets_of(frame, noise(claimed_bytes, 2)))
-        merger.take({}, *Packet::parse(bytes), window, Id{99});
+        merger.take({}, PacketRun(*Packet::parse(bytes)), window, Id{99});
     }
     EXPECT_GT(pool->refusals(), 0);
     Merger others{pool, decryptor, counters};
-    for (const Buffer& bytes : packets) others.take({}, *Packet::parse(bytes), window, kVenue);
+    for (const Buffer& bytes : packets) others.take({}, PacketRun(*Packet::parse(bytes)), window, kVenue);
     ASSERT_NE(others.find(kCamera, 100), nullptr);
     EXPECT_EQ(bytes_of(others.find(kCamera, 100)->grain()), original);
     sweep(true);
@@ -149,6 +153,25 @@ TEST_F(Merging, AShortFrameIsPaddedWithZerosWhateverThePoolHeldBefore) {
   ASSERT_EQ(merged(101), short_frame);
   const Bytes symbol(merger.find(kCamera, 101)->grain()->symbols[0], kSymbolBytes);
   EXPECT_EQ(std::ranges::count(symbol.subspan(40), 0), kSymbolBytes - 40);
+}
+
+TEST_F(Merging, ABatchIsTakenRunByRunAndADamagedPacketCostsOnlyItself) {
+  take({packets[4]});
+  std::vector<Buffer> all = packets;
+  std::ranges::copy(packets_of(101, noise(1000, 2), 2), std::back_inserter(all));
+  all[0].back() ^= 1;
+  all[7].front() ^= 1;
+  Buffer bytes;
+  for (const Buffer& packet : all) bytes.insert(bytes.end(), packet.begin(), packet.end());
+  std::vector<PacketSet> gains;
+  const std::size_t malformed = for_each_run({kLan, {}, bytes, all[0].size()}, [&](const PacketRun& run) {
+    gains.push_back(merger.take({}, run, window).gained);
+  });
+  EXPECT_EQ(malformed, 1);
+  EXPECT_EQ(gains, (std::vector<PacketSet>{0b1101110, 0b11, 0b11}));
+  EXPECT_EQ(merged(101), noise(1000, 2));
+  take({packets[0], packets[7]});
+  EXPECT_EQ(merged(100), original);
 }
 
 TEST_F(Merging, ACopyIsDroppedBeforeItIsDecrypted) {

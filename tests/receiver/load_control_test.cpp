@@ -20,7 +20,7 @@ TEST(LoadControl, TakesBackWhatItLearnedFromASenderThatProvesSlow) {
     packet.header.sender = sender;
     packet.header.frame_bytes = 1000;
     packet.header.sent_us = stamp_us(sent);
-    control.on_packet(sent + way, packet, kReplicas, true);
+    control.on_run(sent + way, PacketRun(packet), kReplicas, true);
     for (const auto& [replica, allowances] : control.poll(sent + way, kPeriod)) {
       if (replica == kReplicas.first) first_pace = allowances.at(0).pace;
     }

@@ -29,7 +29,7 @@ class Gathering : public testing::Test {
     encryptor.begin(header, {});
     for (std::uint32_t index = 0; index < symbols; ++index) encryptor.add(index, Buffer(kSymbolBytes));
     encryptor.batch(kLan, {}).for_each_packet([&](Bytes bytes) {
-      merger.take({}, *Packet::parse(bytes), FrameWindow{0, 30});
+      merger.take({}, PacketRun(*Packet::parse(bytes)), FrameWindow{0, 30});
     });
   }
 

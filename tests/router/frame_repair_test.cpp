@@ -31,7 +31,7 @@ class Repairing : public testing::Test {
     encryptor.begin(header, {});
     for (std::uint32_t index = 0; index < symbols; ++index) encryptor.add(index, Buffer(kSymbolBytes));
     encryptor.batch(kLan, {}).for_each_packet(
-        [&](Bytes bytes) { merger.take({}, *Packet::parse(bytes), kWindow); });
+        [&](Bytes bytes) { merger.take({}, PacketRun(*Packet::parse(bytes)), kWindow); });
     frames.begin(kCamera, frame);
   }
 

@@ -71,12 +71,12 @@ void Recorder::on_marker_sent(Id output, FrameNumber frame) {
   if (is_judged(output)) lines_ += sent_line(name_of(output), frame, false, probes_.true_time());
 }
 
-void Recorder::on_picture_packet(MonoTime now, const Packet& packet, FrameWindow window) {
+void Recorder::on_picture_run(MonoTime now, const PacketRun& run, FrameWindow window) {
   if (!probes_.write) return;
-  const PacketHeader& header = packet.header;
+  const PacketHeader& header = run.header;
   window_ = window;
   auto& copies = copies_.try_emplace(header.sender, kit_.pool, kit_.decryptor, uncounted_).first->second;
-  const FrameSlot* slot = copies.take(now, packet, window);
+  const FrameSlot* slot = copies.take(now, run, window).slot;
   if (slot != nullptr && slot->grain()) add_copy(header.sender, header.flow, *slot, now);
 }
 

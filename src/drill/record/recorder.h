@@ -35,7 +35,7 @@ class Recorder final : public Observer {
   void on_released(Id flow, const FrameSlot& slot) override;
   void on_picture_sent(Id output, FrameNumber frame, bool has_left, bool is_last) override;
   void on_marker_sent(Id output, FrameNumber frame) override;
-  void on_picture_packet(MonoTime now, const Packet& packet, FrameWindow window) override;
+  void on_picture_run(MonoTime now, const PacketRun& run, FrameWindow window) override;
   void on_marker(MonoTime now, const PacketHeader& header) override;
   void on_receipt_withheld(Id output, FrameNumber frame) override;
   void on_playout(const Playout& playout) override;
