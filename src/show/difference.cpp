@@ -74,10 +74,15 @@ void compare_things(std::string_view kind, const Names& from, const Names& to, L
 
 void compare_routers(std::string_view what, const Show& from, const std::array<Id, 3>& was, const Show& to,
                      const std::array<Id, 3>& now, Lines& lines) {
-  for (std::size_t seat = 0; seat < now.size(); ++seat) {
-    if (was[seat] != now[seat])
-      lines.push_back(
-          fmt::format("moves {} from {} to {}", what, from.name_of(was[seat]), to.name_of(now[seat])));
+  // A router that stays keeps its seat, wherever it now stands in the list.
+  const auto is_new = [&](Id router) { return std::ranges::count(was, router) == 0; };
+  const Id* newcomer = now.begin();
+  for (const Id router : was) {
+    if (std::ranges::count(now, router) > 0) continue;
+    newcomer = std::find_if(newcomer, now.end(), is_new);
+    if (newcomer == now.end()) return;
+    lines.push_back(
+        fmt::format("moves {} from {} to {}", what, from.name_of(router), to.name_of(*newcomer++)));
   }
 }
 

@@ -138,6 +138,10 @@ TEST_F(Versions, DifferInWordsThatNameThingsAndKeys) {
                           "takes out production world: delay_ms = 300"));
   EXPECT_THAT(difference(replaced(moved, "name = \"v1\"", "id = \"v1\"\nname = \"lyon\"")),
               testing::Contains("renames venue v1 to lyon"));
+  EXPECT_THAT(difference(replaced(moved, R"("london/r1", "london/r2", "oslo/r1")",
+                                  R"("london/r2", "oslo/r1", "london/r3")")),
+              testing::AllOf(testing::Contains("moves world from london/r1 to london/r3"),
+                             testing::Contains(testing::StartsWith("moves world")).Times(1)));
 }
 
 }  // namespace
