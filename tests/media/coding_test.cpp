@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "media/assembly.h"
+#include "media/galois_matrix.h"
 #include "media/nack.h"
 #include "media/packet.h"
 #include "media/pictures.h"
@@ -72,6 +73,23 @@ RC_GTEST_PROP(Shape, DataRowsHoldEachSymbolOnceWithLessThanARowOfPadding, ()) {
   RC_ASSERT(shape.data_rows <= Shape::kMaxDataRows);
   RC_ASSERT(shape.data_rows * shape.blocks - shape.symbols < shape.blocks);
   RC_ASSERT(shape.is_valid(shape.index(kMaxRows, 0) - 1) && !shape.is_valid(shape.index(kMaxRows, 0)));
+}
+
+// Machines with and without GFNI decode each other's parity.
+RC_GTEST_PROP(GaloisMatrix, EveryEngineGivesTheSameBytesAndWritesNoOthers, (std::uint64_t seed)) {
+  const std::size_t rows = 1 + seed % kMaxRows;
+  const std::size_t columns = 1 + seed / kMaxRows % Shape::kMaxDataRows;
+  const std::size_t bytes = draw_bytes(13);
+  const Buffer sources = noise(columns * bytes, seed);
+  const auto product_by = [&](GaloisMatrix::Engine engine) {
+    Buffer results(rows * (bytes + 1), 0x55);
+    GaloisMatrix::Operands operands{};
+    for (std::size_t at = 0; at < columns; ++at) operands.sources.at(at) = &sources[at * bytes];
+    for (std::size_t at = 0; at < rows; ++at) operands.results.at(at) = &results[at * (bytes + 1)];
+    GaloisMatrix(noise(rows * columns, seed + 1), columns, engine).multiply(operands, bytes, operands);
+    return results;
+  };
+  RC_ASSERT(product_by(GaloisMatrix::quickest_engine()) == product_by(GaloisMatrix::Engine::kIsal));
 }
 
 RC_GTEST_PROP(Erasure, AnyRowsOfEachBlockRebuildTheFrame, (std::uint64_t seed)) {
