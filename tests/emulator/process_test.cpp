@@ -346,7 +346,8 @@ TEST_P(EitherForm, GivesTwoSendersOnOneLinkTheModelsOwnSeriesOfFates) {
     }
   }
   std::multiset<std::string> heard;
-  for (const Heard& packet : venue.hear(expected.size())) heard.emplace(packet.bytes.begin(), packet.bytes.end());
+  for (const Heard& packet : venue.hear(expected.size()))
+    heard.emplace(packet.bytes.begin(), packet.bytes.end());
   EXPECT_TRUE(heard == expected);
 }
 

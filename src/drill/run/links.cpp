@@ -1,5 +1,7 @@
 #include "drill/run/links.h"
 
+#include <spdlog/spdlog.h>
+
 #include "drill/link_layer/link_layer.h"
 #include "io/child.h"
 #include "show/input_error.h"
@@ -27,6 +29,7 @@ EmulatedLinks::EmulatedLinks(const EmulatorPlan& plan, std::optional<EmulatorFor
       return;
     }
     if (form) throw InputError("the link emulator cannot be a layer in this drill: " + obstacle);
+    spdlog::warn("The link emulator will take more cores, as it cannot be a layer: {}.", obstacle);
   }
   process_ = std::make_unique<EmulatorProcess>(this_program(), plan, plan_file);
 }
