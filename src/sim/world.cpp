@@ -99,6 +99,7 @@ void World::carry(const Machine& sender, const Address& from, const Batch& batch
         place = deliver_at(origin + arrival.time_since_epoch(), {from, batch.peer, {}, packet.size()});
       last_arrival = fate.copies == 1 ? arrival : kNever;
       Buffer& bytes = parcels_[place].bytes;
+      if (bytes.size() == packet.size()) bytes.reserve(batch.bytes.size());
       bytes.insert(bytes.end(), packet.begin(), packet.end());
       bytes[bytes.size() - packet.size() + fate.corrupt_at] ^= fate.corrupt_mask;
     }

@@ -315,6 +315,7 @@ TEST(DrillFile, AWorldSaturdayHasItsSizesAndItsRatesScaleTogether) {
   EXPECT_EQ(show->outputs.size(), 201);
   EXPECT_EQ(show->productions.size(), 50);
   EXPECT_EQ(show->sounds.size(), 45);
+  EXPECT_EQ(show->sounds.at(id_of("v1/mix")).format.channels, 6);
   EXPECT_EQ(show->nodes.size(), 130);
   EXPECT_EQ(saturday({.duration_s = 5}).venues.size(), 44);
 }

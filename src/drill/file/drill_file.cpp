@@ -44,6 +44,13 @@ std::vector<double> read_rates(const Setting& setting, const SiteSpec& venue, do
   return rates;
 }
 
+/// `--mbps` changes these in proportion too, or else sound would be most of a show that is scaled down.
+int read_mix_channels(const Setting& setting, double scale) {
+  const int channels = setting.count(0, kMaxChannels, 0);
+  return channels == 0 ? 0
+                       : static_cast<int>(std::clamp<long>(std::lround(scale * channels), 1, kMaxChannels));
+}
+
 void read_sites(const Setting& file, Drill& drill) {
   const double scale = drill.mbps / file["video"]["mbps"].number(kMinMbps, kMaxMbps, Drill().mbps);
   for (const Setting& table : file["venue"].list()) {
@@ -52,7 +59,7 @@ void read_sites(const Setting& file, Drill& drill) {
     drill.venues.back().free_cameras = table["free_cameras"].count(0, drill.venues.back().cameras, 0);
     drill.venues.back().gateways = table["gateways"].count(1, 2, 1);
     drill.venues.back().mbps = read_rates(table["mbps"], drill.venues.back(), scale);
-    drill.venues.back().mix_channels = table["mix_channels"].count(0, kMaxChannels, 0);
+    drill.venues.back().mix_channels = read_mix_channels(table["mix_channels"], scale);
     if (drill.venues.back().mix_channels > 0 && drill.sound_channels > 0)
       table["mix_channels"].fail("cannot go with `sound_channels`, which gives each camera its own sound");
   }

@@ -157,7 +157,9 @@ Outcome play(const drill::Drill& drill, const std::function<void(Duration, const
         cluster.lineup().delay_changes.empty() ? fullest : staging.whole_show(cluster.lineup());
     drill::Terms with_slips = terms;
     std::ranges::copy(cluster.slips(), std::back_inserter(with_slips.incidents));
-    costs.needed = judge_part(*show, std::move(with_slips), part, record, *operators, outcome);
+    costs.needed =
+        judge_part(*show, std::move(with_slips), part,
+                   part.end == whole.end ? std::exchange(record, {}) : record, *operators, outcome);
     outcome.media_bytes = drill::total_of(costs.sent);
     for (const auto& [role, cores] : outcome.cores) costs.cores += cores;
     drill::judge_costs(terms, costs, outcome.verdict);
