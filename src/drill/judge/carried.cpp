@@ -16,8 +16,14 @@ constexpr Duration kHubRecovery = 3s;
 /// The frames that were captured in the judged time, early enough to be due in it.
 Range<FrameNumber> carried_frames(const Hearing& hearing, const Production& production, Id camera,
                                   Span at_hub) {
+  Span on_air{kEndOfTime, {}};
+  for (const Id output : production.outputs) {
+    const Span life = hearing.terms.judged_for(output);
+    on_air = {std::min(on_air.begin, life.begin), std::max(on_air.end, life.end)};
+  }
   const Span judged = hearing.terms.judged_for(camera);
-  const Span span{std::max(judged.begin, at_hub.begin), std::min(judged.end, at_hub.end)};
+  const Span span{std::max({judged.begin, at_hub.begin, on_air.begin}),
+                  std::min({judged.end, at_hub.end, on_air.end})};
   return {hearing.show.rate.frame_from(span.begin),
           production.first_due_from(hearing.show.rate, span.end) - 1};
 }
@@ -32,13 +38,6 @@ std::vector<bool> arrivals(const Hearing& hearing, Id camera, Id hub, Range<Fram
       arrived[index] = hearing.show.protection == Protection::kCoded ? had.has_enough : had.whole;
   }
   return arrived;
-}
-
-/// From a node that it names. A network event that names sites has no subjects.
-bool withholds_packets(EventKind kind) {
-  using enum EventKind;
-  return std::ranges::count(
-             std::array{kKill, kPause, kIsolate, kCut, kLoss, kCorrupt, kLimit, kDelay, kJitter}, kind) > 0;
 }
 
 /// A cascade has no frame to send where its output had none.
@@ -78,7 +77,7 @@ bool is_excused(const Hearing& hearing, const Production& production, const std:
     // A router that stops may not have recorded its last frames. A sick link costs no record.
     const bool stops = incident.kind == EventKind::kKill || incident.kind == EventKind::kPause ||
                        incident.kind == EventKind::kIsolate;
-    if (withholds_packets(incident.kind) && !incident.is_mild &&
+    if (incident.withholds_packets() &&
         on_its_way.overlaps({incident.span.begin - (stops ? 1s : 0s), incident.span.end + kHubRecovery})) {
       for (const Id node : incident.subjects) standing.erase(node);
     }

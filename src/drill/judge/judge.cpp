@@ -11,9 +11,12 @@ namespace {
 
 /// While seats change hands, any of the old and new routers may be a replica.
 bool may_make(const std::vector<Stint>& stints, Id router) {
-  if (stints.size() == 1) return std::ranges::count(stints.front().makers, router) > 0;
-  return std::ranges::any_of(
-      stints, [&](const Stint& stint) { return std::ranges::count(stint.routers, router) > 0; });
+  const bool moves = std::ranges::any_of(
+      stints, [&](const Stint& stint) { return stint.routers != stints.front().routers; });
+  return std::ranges::any_of(stints, [&](const Stint& stint) {
+    return std::ranges::count(stint.makers, router) > 0 ||
+           (moves && std::ranges::count(stint.routers, router) > 0);
+  });
 }
 
 /// The window of the delivery that a stream belongs to, or nothing if the show has no place for the stream.

@@ -1,5 +1,8 @@
 #include "drill/judge/stints.h"
 
+#include "schedule/nomination.h"
+#include "show/seats.h"
+
 namespace framelock::drill {
 namespace {
 
@@ -9,6 +12,22 @@ std::set<Id> hubs_of(const Show& show, std::span<const Id> routers) {
   return hubs;
 }
 
+/// A replica that is away for long enough loses its seat to a spare.
+void add_spares(const Show& show, const Output& output, const Incident& fault, std::vector<Stint>& stints) {
+  if (!fault.withholds_packets() || fault.span.end + fault.recover - fault.span.begin < schedule::kDeadAfter)
+    return;
+  Stint next = stints.back();
+  for (const Id maker : stints.back().makers) {
+    if (std::ranges::count(fault.subjects, maker) == 0) continue;
+    for (const Id spare : spares_for(show, show.productions.at(output.production), maker)) {
+      if (std::ranges::count(next.makers, spare) == 0) next.makers.push_back(spare);
+    }
+  }
+  if (next.makers == stints.back().makers) return;
+  next.span.begin = stints.back().span.end = std::max(next.span.begin, fault.span.begin);
+  stints.push_back(std::move(next));
+}
+
 }  // namespace
 
 std::vector<Stint> stints_of(const Show& show, const Terms& terms, const Output& output) {
@@ -16,14 +35,15 @@ std::vector<Stint> stints_of(const Show& show, const Terms& terms, const Output&
                              show.productions.at(output.production).routers,
                              {output.replicas.begin(), output.replicas.end()},
                              hubs_of(show, output.replicas)}};
-  for (const Incident& move : terms.incidents) {
-    if (move.kind != EventKind::kMoveProduction || move.production != output.production) continue;
-    stints.back().span.end = move.span.begin;
-    std::vector<Id> makers = move.routers;
+  for (const Incident& incident : terms.incidents) {
+    add_spares(show, output, incident, stints);
+    if (incident.kind != EventKind::kMoveProduction || incident.production != output.production) continue;
+    stints.back().span.end = incident.span.begin;
+    std::vector<Id> makers = incident.routers;
     // Of routers in three hubs, the third only votes.
     if (hubs_of(show, makers).size() == makers.size()) makers.pop_back();
-    stints.push_back({{move.span.end, kEndOfTime},
-                      {move.routers.at(0), move.routers.at(1), move.routers.at(2)},
+    stints.push_back({{incident.span.end, kEndOfTime},
+                      {incident.routers.at(0), incident.routers.at(1), incident.routers.at(2)},
                       makers,
                       hubs_of(show, makers)});
   }

@@ -9,11 +9,11 @@ namespace framelock::drill {
 struct Stint {
   Span span;  ///< From the end of one move to the start of the next.
   std::array<Id, 3> routers{};
-  std::vector<Id> makers;  ///< The output's replicas. After a move, those that its two are among.
+  std::vector<Id> makers;  ///< The output's replicas. Later, those that its two are among.
   std::set<Id> hubs;       ///< Theirs.
 };
 
-/// In order. There is just one unless the production moves.
+/// In order. There is just one unless the production moves, or a spare may take a seat.
 std::vector<Stint> stints_of(const Show& show, const Terms& terms, const Output& output);
 
 /// For each hub, the times for which it has a replica of the output. One that has it before and after a move

@@ -40,6 +40,13 @@ Incident Incident::of(const Event& event, ShowTime start) {
 
 bool Incident::is_fault() const { return kind != EventKind::kBurst && !is_change(kind); }
 
+bool Incident::withholds_packets() const {
+  using enum EventKind;
+  return !is_mild &&
+         std::ranges::count(
+             std::array{kKill, kPause, kIsolate, kCut, kLoss, kCorrupt, kLimit, kDelay, kJitter}, kind) > 0;
+}
+
 Terms Terms::of(const Drill& drill, Span judged) {
   Terms terms{.judged = judged, .expect = drill.expect, .patience = drill.operators.patience};
   for (const Event& event : drill.events) terms.incidents.push_back(Incident::of(event, judged.begin));

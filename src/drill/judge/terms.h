@@ -33,6 +33,8 @@ struct Incident {
   }
   /// Operators' presses and changes to the show are not.
   bool is_fault() const;
+  /// From a node that it names, beyond what that must ride out. One that names sites has no subjects.
+  bool withholds_packets() const;
   ShowTime killed() const { return done.value_or(span.begin); }
   Span with_recovery() const { return {span.begin, span.end + recover}; }
 };

@@ -12,7 +12,6 @@ namespace framelock::drill {
 namespace {
 
 constexpr int kSignalled = 128;
-/// Until a process has set itself up, SIGHUP would end it.
 constexpr Duration kStartUp = 1s;
 constexpr Duration kStopTimeout = 10s;
 
@@ -26,6 +25,13 @@ std::string last_line(const std::filesystem::path& file) {
   std::string last;
   for (std::string line; std::getline(in, line);) last = line;
   return last;
+}
+
+/// Until a node has blocked SIGHUP to wait for it, that would end it. On a full machine it can take seconds.
+bool has_set_itself_up(pid_t node) {
+  // Its first thread unblocks the signal while it waits, but starts a second only after the blocking.
+  std::error_code gone;
+  return std::distance(std::filesystem::directory_iterator(fmt::format("/proc/{}/task", node), gone), {}) > 1;
 }
 
 }  // namespace
@@ -50,7 +56,7 @@ std::optional<std::string> Machine::tend() {
     }
   }
   if (!child_ && kills_ == 0 && !(bowed_out_ && rivals_ > 0)) start();
-  if (stale_ && is_running() && true_time() > started_ + kStartUp) {
+  if (stale_ && is_running() && true_time() > started_ + kStartUp && has_set_itself_up(child_->pid())) {
     child_->signal(SIGHUP);
     stale_ = false;
   }
