@@ -91,7 +91,7 @@ FrameSlot* Merger::join_slices(MonoTime now, Scan& scan, FrameSlot* slot) {
 const std::uint8_t* Merger::decrypt_into(Symbols& store, const Packet& packet) {
   std::uint8_t* symbol = store.add();
   if (symbol == nullptr) return nullptr;  // The pool counts it.
-  store.prefetch_next();
+  store.prefetch_ahead();
   if (!decryptor_.decrypt(packet, symbol)) {
     store.undo();
     counters_.add(Count::kForged);

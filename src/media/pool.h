@@ -1,11 +1,11 @@
 // Memory for frames: bounded, touched at start, and handed out a symbol at a time.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
-#include <map>
 #include <memory>
-#include <mutex>
-#include <vector>
+#include <utility>
 
 #include "wire/bytes.h"
 #include "wire/id.h"
@@ -19,12 +19,13 @@ constexpr std::size_t whole_lines(std::size_t bytes) {
   return (bytes + kCacheLine - 1) / kCacheLine * kCacheLine;
 }
 
-/// Symbols lie apart and are seldom in cache, and the processor cannot guess which comes next.
+/// Symbols lie apart and are seldom in cache, and the processor cannot guess which comes next. They go only
+/// as far as the second level, which can wait for more lines at once than the first.
 inline void prefetch(Bytes bytes) {
-  for (std::size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at]);
+  for (std::size_t at = 0; at < bytes.size(); at += kCacheLine) __builtin_prefetch(&bytes[at], 0, 2);
 }
 
-/// A symbol is one packet's worth of a frame. Any thread may use the pool.
+/// A symbol is one packet's worth of a frame. Any thread may use the pool, and none waits for another.
 ///
 /// An account, such as a venue's at a router, may hold no more than is left free. That is the dynamic
 /// threshold of shared-memory switches (Choudhury and Hahne): whatever one account does, the others have half
@@ -38,25 +39,47 @@ class SymbolPool {
   ~SymbolPool();
 
   std::size_t symbol_bytes() const { return symbol_bytes_; }
-  std::size_t used_bytes() const;
+  std::size_t used_bytes() const { return used_pages_ * page_bytes(); }
   /// How often the limit has been met.
-  std::uint64_t refusals() const;
+  std::uint64_t refusals() const { return refusals_; }
 
  private:
   friend class Symbols;
-  std::uint8_t* take_page(Id account, std::size_t surcharge_bytes);
-  void give_back(Id account, std::size_t surcharge_bytes, const std::vector<std::uint8_t*>& pages);
+  using Page = std::uint32_t;
+  static constexpr Page kNoPage = ~Page{0};
+  /// The count of changes tells a top that has been taken and given back from one that has stayed.
+  struct alignas(8) Top {
+    Page page;
+    std::uint32_t changes;
+  };
+  struct Account {
+    std::atomic<Id> id{};
+    std::atomic<std::size_t> charged_bytes = 0;
+  };
+
+  std::size_t page_bytes() const { return kPageSymbols * stride_; }
+  std::uint8_t* symbol_at(Page page, std::size_t place) const {
+    return memory_ + (page * kPageSymbols + place) * stride_;
+  }
+  /// The next among the free pages, or among its frame's.
+  std::atomic_ref<Page> link_of(Page page) const;
+  Account& account_of(Id id);
+  /// kNoPage at the limit, or if less than `spare_bytes` would be left.
+  Page take_page(std::size_t spare_bytes);
+  void give_back(Page first, Page last, std::size_t count);
 
   std::size_t symbol_bytes_;
   std::size_t stride_;
-  std::size_t limit_bytes_;
-  std::uint8_t* memory_;
-  mutable std::mutex mutex_;
-  std::size_t carved_bytes_ = 0;
-  std::vector<std::uint8_t*>
-      free_;  ///< A stack, so that the page that is next used is the likeliest in cache.
-  std::map<Id, std::size_t> charged_bytes_;
-  std::uint64_t refusals_ = 0;
+  Page pages_;
+  std::size_t mapped_bytes_;
+  std::uint8_t* memory_;  ///< The pages, and then their links.
+  /// A stack (Treiber's), so that the page that is next used is the likeliest in cache.
+  alignas(kCacheLine) std::atomic<Top> free_{Top{kNoPage, 0}};
+  std::atomic<Page> never_used_ = 0;  ///< The first such page.
+  std::atomic<std::size_t> used_pages_ = 0;
+  std::atomic<std::uint64_t> refusals_ = 0;
+  /// A hash table. Any more accounts than it has room for share with others.
+  std::array<Account, 1024> accounts_;
 };
 
 /// The symbols of one frame, which go back to the pool together.
@@ -64,25 +87,32 @@ class Symbols {
  public:
   /// A frame's tables grow with the size that it claims, however little of it comes, so they are charged too.
   explicit Symbols(std::shared_ptr<SymbolPool> pool, Id account = {}, std::size_t claimed_bytes = 0)
-      : pool_(std::move(pool)), account_(account), table_bytes_(claimed_bytes / 32) {}
+      : pool_(std::move(pool)),
+        account_(account == Id{} ? nullptr : &pool_->account_of(account)),
+        table_bytes_(claimed_bytes / 32) {}
   Symbols(Symbols&&) = default;
-  ~Symbols() {
-    if (!pages_.empty()) pool_->give_back(account_, table_bytes_, pages_);
-  }
+  ~Symbols();
 
   std::size_t symbol_bytes() const { return pool_->symbol_bytes(); }
   /// Room for one more symbol, or null at the pool's limit.
-  std::uint8_t* add();
-  void prefetch_next() const;
+  std::uint8_t* add() {
+    return place_ < SymbolPool::kPageSymbols || add_page() ? pool_->symbol_at(last_, place_++) : nullptr;
+  }
+  /// Fetches the room that the `add` after next is likely to give.
+  void prefetch_ahead() const;
   /// Takes back the last `add`.
-  void undo() { --count_; }
+  void undo() { --place_; }
 
  private:
+  bool add_page();
+
   std::shared_ptr<SymbolPool> pool_;
-  Id account_;
+  SymbolPool::Account* account_;
   std::size_t table_bytes_;
-  std::vector<std::uint8_t*> pages_;
-  std::size_t count_ = 0;
+  SymbolPool::Page first_ = SymbolPool::kNoPage;
+  SymbolPool::Page last_ = SymbolPool::kNoPage;
+  std::size_t pages_ = 0;
+  std::size_t place_ = SymbolPool::kPageSymbols;  ///< Of the next symbol, in the last page.
 };
 
 }  // namespace framelock

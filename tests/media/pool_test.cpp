@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "media/worker.h"
 #include "support/resident.h"
 
@@ -27,6 +29,31 @@ TEST(Pool, TouchesWhatIsExpectedAndThenGrowsOnlyAsItIsUsed) {
   EXPECT_EQ(resident_bytes(first, 16 * kMiB), 4 * kMiB);
   for (std::size_t used = kSymbolBytes; used < 7 * kMiB; used += kSymbolBytes) *symbols.add() = 1;
   EXPECT_EQ(resident_bytes(first, 16 * kMiB), 7 * kMiB);
+}
+
+TEST(Pool, GivesNoPageToTwoThreadsAndLosesNone) {
+  constexpr std::size_t kPages = 8;
+  const auto pool = std::make_shared<SymbolPool>(64, 0, kPages * SymbolPool::kPageSymbols * 64);
+  std::atomic<int> overwritten = 0;
+  const auto use_pool = [&](std::uint8_t mark) {
+    for (std::size_t turn = 0; turn < 20'000; ++turn) {
+      Symbols symbols(pool, Id{mark % 3U});
+      std::vector<std::uint8_t*> own;
+      for (std::uint8_t* symbol = nullptr; own.size() < turn % 50 && (symbol = symbols.add()) != nullptr;)
+        *own.emplace_back(symbol) = mark;
+      overwritten +=
+          std::ranges::all_of(own, [&](const std::uint8_t* symbol) { return *symbol == mark; }) ? 0 : 1;
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (std::uint8_t mark = 1; mark <= 4; ++mark) threads.emplace_back(use_pool, mark);
+  threads.clear();
+  EXPECT_EQ(overwritten, 0);
+  EXPECT_EQ(pool->used_bytes(), 0);
+  Symbols all(pool);
+  std::set<std::uint8_t*> symbols;
+  while (std::uint8_t* symbol = all.add()) symbols.insert(symbol);
+  EXPECT_EQ(symbols.size(), kPages * SymbolPool::kPageSymbols);
 }
 
 }  // namespace
