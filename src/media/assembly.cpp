@@ -14,15 +14,10 @@ Assembly::Assembly(std::shared_ptr<Symbols> store, std::size_t bytes, std::uint3
     held_[shape_.block_of(index)] |= shape_.row_of(index);
 }
 
-bool Assembly::needs(std::uint32_t index) const {
-  const Rows rows = held_[shape_.block_of(index)];
-  return (rows & shape_.row_of(index)) == 0 &&
-         (index < shape_.symbols || count_rows(rows) < shape_.data_rows);
-}
-
 void Assembly::put(std::uint32_t index, const std::uint8_t* symbol) {
   if (index >= symbols_.size()) symbols_.resize(shape_.index(kMaxRows, 0));
   symbols_[index] = symbol;
+  ++count_;
   held_[shape_.block_of(index)] |= shape_.row_of(index);
   if (index < shape_.symbols && --data_missing_ == 0) grain_ = grain_of(shape_.symbols);
 }
@@ -33,6 +28,7 @@ void Assembly::put_from(const Assembly& other, std::uint32_t index) {
 }
 
 bool Assembly::has_enough() const {
+  if (grain_ || count_ < shape_.symbols) return grain_ != nullptr;
   return std::ranges::all_of(held_, [&](Rows rows) { return count_rows(rows) >= shape_.data_rows; });
 }
 

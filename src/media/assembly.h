@@ -18,7 +18,11 @@ class Assembly {
   const std::vector<Rows>& held() const { return held_; }
 
   /// Data is taken even where parity could stand in for it, since that is cheaper than decoding.
-  bool needs(std::uint32_t index) const;
+  bool needs(std::uint32_t index) const {
+    const Rows rows = held_[shape_.block_of(index)];
+    return (rows & shape_.row_of(index)) == 0 &&
+           (index < shape_.symbols || count_rows(rows) < shape_.data_rows);
+  }
   /// `symbol` is in `store()`, and `needs(index)` holds.
   void put(std::uint32_t index, const std::uint8_t* symbol);
   /// Lets `put` take symbols from another store too.
@@ -39,13 +43,14 @@ class Assembly {
   GrainPtr grain_of(std::size_t symbols) const;
 
   std::shared_ptr<Symbols> store_;
-  std::vector<std::shared_ptr<const void>> owners_{store_};
+  Grain::Owners owners_{store_};
   std::size_t bytes_;
   std::uint32_t version_;
   Shape shape_;
   SymbolTable symbols_;
   std::vector<Rows> held_;
   std::uint32_t data_missing_;
+  std::uint32_t count_ = 0;  ///< Of the symbols that have been put.
   GrainPtr grain_;
 };
 

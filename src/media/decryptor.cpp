@@ -3,14 +3,15 @@
 namespace framelock {
 namespace {
 
-bool decrypt_with(const SessionCipher& cipher, const Packet& packet, std::uint8_t* plain) {
-  return cipher.decrypt(packet.header.counter, packet.bytes.first(sizeof(PacketHeader)),
-                        packet.bytes.subspan(sizeof(PacketHeader)), plain);
+bool decrypt_with(const SessionCipher& cipher, Bytes packet, std::uint8_t* plain) {
+  return cipher.decrypt(PacketHeader::at(packet.data()).counter, packet.first(sizeof(PacketHeader)),
+                        packet.subspan(sizeof(PacketHeader)), plain);
 }
 
 }  // namespace
 
 void Decryptor::set_show(const Show& show) {
+  last_key_ = nullptr;
   shared_keys_.clear();
   for (const auto& [id, node] : show.nodes) {
     if (node.is_second_twin) shared_keys_[id] = node.key();
@@ -22,8 +23,11 @@ KeyId Decryptor::key_for(const PacketHeader& header) const {
   return key_of(header.kind, shared != nullptr ? *shared : edge_key(header.sender), keyring_.key());
 }
 
-Decryptor::Key* Decryptor::find(const PacketHeader& header) {
-  auto* keys = lookup(keys_, header.sender);
+const Decryptor::Key* Decryptor::find(const PacketHeader& header) const {
+  if (last_key_ != nullptr && header.session == last_header_.session &&
+      header.sender == last_header_.sender && header.kind == last_header_.kind)
+    return last_key_;
+  const auto* keys = lookup(keys_, header.sender);
   if (keys == nullptr) return nullptr;
   const KeyId id = key_for(header);
   const auto found = std::find_if(keys->rbegin(), keys->rend(), [&](const Key& key) {
@@ -32,17 +36,30 @@ Decryptor::Key* Decryptor::find(const PacketHeader& header) {
   return found == keys->rend() ? nullptr : &*found;
 }
 
-bool Decryptor::decrypt(const Packet& packet, std::uint8_t* plain) {
-  const PacketHeader& header = packet.header;
-  if (const Key* key = find(header)) return decrypt_with(key->cipher, packet, plain);
-
-  const KeyId id = key_for(header);
-  const auto cipher = keyring_.cipher(id, header.sender, Id{}, header.session);
-  if (!cipher || !decrypt_with(*cipher, packet, plain)) return false;
-  auto& keys = keys_[header.sender];
-  if (keys.size() == kSessionsPerSender) keys.erase(keys.begin());
-  keys.push_back({header.session, id, *cipher});
+bool Decryptor::decrypt(const PacketRun& run, std::size_t at, std::uint8_t* plain) {
+  const PacketHeader& header = run.header;
+  const Key* key = find(header);
+  if (key != nullptr) {
+    if (!decrypt_with(key->cipher, run.bytes_of(at), plain)) return false;
+  } else {
+    const KeyId id = key_for(header);
+    const auto cipher = keyring_.cipher(id, header.sender, Id{}, header.session);
+    if (!cipher || !decrypt_with(*cipher, run.bytes_of(at), plain)) return false;
+    auto& keys = keys_[header.sender];
+    if (keys.size() == kSessionsPerSender) keys.erase(keys.begin());
+    key = &keys.emplace_back(Key{header.session, id, *cipher});
+  }
+  last_header_ = header;
+  last_key_ = key;
   return true;
+}
+
+bool Decryptor::is_authentic(const PacketRun& run) {
+  if (last_key_ != nullptr && run.header.is_in_run_with(last_header_)) return true;
+  for (std::size_t at = 0; at < run.size; ++at) {
+    if (is_authentic(run[at])) return true;
+  }
+  return false;
 }
 
 }  // namespace framelock

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "media/packet_run.h"
 #include "wire/keyring.h"
@@ -11,28 +11,28 @@ namespace framelock {
 class Decryptor {
  public:
   explicit Decryptor(const Keyring& keyring) : keyring_(keyring) {}
+  Decryptor(const Decryptor&) = delete;
+  Decryptor& operator=(const Decryptor&) = delete;
 
   /// Learns which senders have a key that is not their own: the second of twin receivers has the first's.
   void set_show(const Show& show);
 
   /// Writes the payload to `plain`, where it is junk unless this returns true.
-  [[nodiscard]] bool decrypt(const Packet& packet, std::uint8_t* plain);
+  [[nodiscard]] bool decrypt(const PacketRun& run, std::size_t at, std::uint8_t* plain);
+  [[nodiscard]] bool decrypt(const Packet& packet, std::uint8_t* plain) {
+    return decrypt(PacketRun(packet), 0, plain);
+  }
 
   bool is_authentic(const Packet& packet) {
-    scratch_.resize(packet.bytes.size());
+    scratch_.resize(std::max(scratch_.size(), packet.bytes.size()));
     return decrypt(packet, scratch_.data());
   }
-
-  /// Whether any of its packets is.
-  bool is_authentic(const PacketRun& run) {
-    for (std::size_t at = 0; at < run.size; ++at) {
-      if (is_authentic(run[at])) return true;
-    }
-    return false;
-  }
+  /// Whether its header is, apart from counter and index. That costs nothing if one of its packets has just
+  /// been decrypted.
+  bool is_authentic(const PacketRun& run);
 
   /// Whether it names a session that has been authenticated. Nobody off the path can guess one.
-  bool knows(const PacketHeader& header) { return find(header) != nullptr; }
+  bool knows(const PacketHeader& header) const { return find(header) != nullptr; }
 
  private:
   /// Room for each of a sender's workers, under two keys, before and after a restart.
@@ -44,12 +44,15 @@ class Decryptor {
     SessionCipher cipher;
   };
   KeyId key_for(const PacketHeader& header) const;
-  Key* find(const PacketHeader& header);
+  const Key* find(const PacketHeader& header) const;
 
   Keyring keyring_;
-  std::map<Id, KeyId> shared_keys_;  ///< By sender.
+  boost::container::flat_map<Id, KeyId> shared_keys_;  ///< By sender.
   Buffer scratch_;
-  std::map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
+  boost::container::flat_map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
+  /// Of the last packet that was authentic. The key is null before the first.
+  PacketHeader last_header_;
+  const Key* last_key_ = nullptr;
 };
 
 }  // namespace framelock

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "media/packet.h"
 #include "wire/keyring.h"
@@ -41,7 +41,7 @@ class Encryptor {
   Id self_;
   Session session_;
   std::uint64_t counter_ = 0;
-  std::map<KeyId, SessionCipher> ciphers_;
+  boost::container::flat_map<KeyId, SessionCipher> ciphers_;
 
   PacketHeader header_;
   KeyId key_{};

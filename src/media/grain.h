@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -14,12 +15,14 @@ namespace framelock {
 /// The bytes of one whole frame, in symbols that need not lie together. It never changes, and any thread may
 /// hold it. Holding it keeps pool memory, so let go within a few frames.
 struct Grain {
+  using Owners = boost::container::small_vector<std::shared_ptr<const void>, 3>;
+
   std::size_t bytes = 0;
   std::size_t symbol_bytes = 0;
   /// Tells apart two makings of one frame number, as from twin gateways that hold different pictures.
   std::uint32_t version = 0;
   std::vector<const std::uint8_t*> symbols;  ///< The last is padded with zeros.
-  std::vector<std::shared_ptr<const void>> owners;
+  Owners owners;
 
   template <class Visit>
   void for_each_piece(Visit&& visit) const {

@@ -62,7 +62,7 @@ PacketSet Merger::hold_slices(Scan& scan, const PacketRun& run, Id account) {
       counters_.add(Count::kMalformed);
     } else if (scan.waiting.contains(index)) {
       counters_.add(Count::kCopies);
-    } else if (const std::uint8_t* symbol = decrypt_into(*scan.store, run[at])) {
+    } else if (const std::uint8_t* symbol = decrypt_into(*scan.store, run, at)) {
       scan.waiting.emplace(index, symbol);
       gained |= PacketSet{1} << at;
     }
@@ -88,16 +88,16 @@ FrameSlot* Merger::join_slices(MonoTime now, Scan& scan, FrameSlot* slot) {
   return slot;
 }
 
-const std::uint8_t* Merger::decrypt_into(Symbols& store, const Packet& packet) {
+const std::uint8_t* Merger::decrypt_into(Symbols& store, const PacketRun& run, std::size_t at) {
   std::uint8_t* symbol = store.add();
-  if (symbol == nullptr) return nullptr;  // The pool counts it.
-  store.prefetch_ahead();
-  if (!decryptor_.decrypt(packet, symbol)) {
+  if (symbol == nullptr) return nullptr;     // The pool counts it.
+  if (run.size > 2) store.prefetch_ahead();  // A short run is likely to be all of a small frame.
+  if (!decryptor_.decrypt(run, at, symbol)) {
     store.undo();
     counters_.add(Count::kForged);
     return nullptr;
   }
-  std::fill(symbol + packet.payload_bytes(), symbol + pool_->symbol_bytes(), 0);
+  std::fill(symbol + run.payload_bytes(), symbol + pool_->symbol_bytes(), 0);
   return symbol;
 }
 
@@ -129,7 +129,7 @@ Taken Merger::merge(MonoTime now, const PacketRun& run, const PacketHeader& head
     }
     const std::uint8_t* symbol = nullptr;
     if ((run.taken >> at & 1) == 0) {
-      symbol = decrypt_into(slot == nullptr ? *fresh : slot->assembly->store(), run[at]);
+      symbol = decrypt_into(slot == nullptr ? *fresh : slot->assembly->store(), run, at);
       if (symbol == nullptr) continue;
     }
     if (slot == nullptr) {

@@ -1,8 +1,8 @@
 // Merges packets from any number of paths and senders into frames. The first copy of each packet wins.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
-#include <map>
 
 #include "media/assembly.h"
 #include "media/counters.h"
@@ -27,7 +27,11 @@ struct FrameSlot {
   std::array<ShowTime, kMaxPaths + 1> reached_by{};  ///< When the last came straight from the venue, by Path.
   std::array<Duration, kMaxPaths + 1> transit_by{};  ///< How long that one took.
 
-  GrainPtr grain() const { return assembly ? assembly->grain() : nullptr; }
+  /// Null unless it is whole and open.
+  const GrainPtr& grain() const {
+    static const GrainPtr kNone;
+    return assembly ? assembly->grain() : kNone;
+  }
 };
 
 /// The frames for which packets are taken.
@@ -75,7 +79,7 @@ class Merger {
   /// `header` is the run's, with the frame's size and version if they are slices.
   Taken merge(MonoTime now, const PacketRun& run, const PacketHeader& header, FrameWindow window, Id account);
   /// Returns where the symbol now lies, or null.
-  const std::uint8_t* decrypt_into(Symbols& store, const Packet& packet);
+  const std::uint8_t* decrypt_into(Symbols& store, const PacketRun& run, std::size_t at);
   PacketSet hold_slices(Scan& scan, const PacketRun& run, Id account);
   FrameSlot* join_slices(MonoTime now, Scan& scan, FrameSlot* slot);
   FrameSlot& claim(Id flow, FrameNumber frame, FrameWindow window);
@@ -83,7 +87,7 @@ class Merger {
   std::shared_ptr<SymbolPool> pool_;
   Decryptor& decryptor_;
   Counters& counters_;
-  std::map<Id, Ring> rings_;
+  boost::container::flat_map<Id, Ring> rings_;
   Scans scans_;
 };
 

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <map>
 
 #include "media/packet.h"
 #include "media/pool.h"
@@ -12,6 +11,7 @@
 namespace framelock {
 
 struct Scan {
+  FrameNumber frame = 0;
   Id sender{};
   Session session = 0;
   std::uint32_t number = 0;
@@ -27,26 +27,29 @@ class Scans {
   static constexpr std::size_t kMostScans = 8;
 
   Scan* find(const PacketHeader& header) {
-    auto* scans = lookup(scans_, std::pair(header.frame(), header.flow));
+    auto* scans = lookup(scans_, header.flow);
     if (scans == nullptr) return nullptr;
-    const auto scan = std::ranges::find_if(*scans, [&](const Scan& each) {
-      return each.sender == header.sender && each.session == header.session && each.number == header.scan;
+    const auto scan = std::find_if(scans->rbegin(), scans->rend(), [&](const Scan& each) {
+      return each.frame == header.frame() && each.sender == header.sender && each.session == header.session &&
+             each.number == header.scan;
     });
-    return scan == scans->end() ? nullptr : &*scan;
+    return scan == scans->rend() ? nullptr : &*scan;
   }
   /// For an authentic packet whose scan is not found. Null if its frame has too many.
   Scan* open(const PacketHeader& header) {
-    auto& scans = scans_[{header.frame(), header.flow}];
-    if (scans.size() == kMostScans) return nullptr;
-    return &scans.emplace_back(Scan{header.sender, header.session, header.scan});
+    auto& scans = scans_[header.flow];
+    if (std::ranges::count(scans, header.frame(), &Scan::frame) == kMostScans) return nullptr;
+    return &scans.emplace_back(Scan{header.frame(), header.sender, header.session, header.scan});
   }
   void keep_only(FrameNumber first, FrameNumber last) {
-    scans_.erase(scans_.begin(), scans_.lower_bound({first, Id{}}));
-    scans_.erase(scans_.lower_bound({last + 1, Id{}}), scans_.end());
+    for (auto flow = scans_.begin(); flow != scans_.end();) {
+      std::erase_if(flow->second, [&](const Scan& scan) { return scan.frame < first || scan.frame > last; });
+      flow = flow->second.empty() ? scans_.erase(flow) : std::next(flow);
+    }
   }
 
  private:
-  std::map<std::pair<FrameNumber, Id>, std::vector<Scan>> scans_;
+  boost::container::flat_map<Id, std::vector<Scan>> scans_;  ///< By flow, newest last.
 };
 
 }  // namespace framelock

@@ -1,8 +1,8 @@
 // A worker's count of the packets that it sends to other sites and gets from them.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <limits>
-#include <map>
 
 #include "media/packet_run.h"
 #include "media/standstills.h"
@@ -55,7 +55,7 @@ class TrafficLog {
   }
 
   /// A packet's delay is believed only if it is the newest on its path, and authentic. Otherwise one flipped
-  /// bit, or a replay, would look like a queue. That costs one decryption for each batch.
+  /// bit, or a replay, would look like a queue.
   template <class IsAuthentic>
   void add_arrival(const PacketRun& run, std::uint32_t arrived_us, IsAuthentic&& is_authentic) {
     const PacketHeader& header = run.header;
@@ -102,7 +102,7 @@ class TrafficLog {
   std::vector<TrafficCount> counts_;
   std::size_t last_ = 0;
   MonoTime last_flush_;
-  std::map<std::pair<Id, Path>, std::uint32_t> newest_us_;
+  boost::container::flat_map<std::pair<Id, Path>, std::uint32_t> newest_us_;
 };
 
 }  // namespace framelock
