@@ -217,6 +217,7 @@ std::size_t UdpSocket::receive_some(ReceiveSpace& space, std::size_t most,
   const ArrivalClock::Reading before = read_clocks();
   const std::size_t count = layer_ ? layer_->receive(fd(), {messages.data(), most})
                                    : std::max(0, recvmmsg(fd(), messages.data(), most, 0, nullptr));
+  const ArrivalClock::Reading after = count > 0 ? read_clocks() : before;
   for (std::size_t i = 0; i < count; ++i) {
     msghdr& message = messages[i].msg_hdr;
     Batch batch{.peer = from_sockaddr(from[i]),
@@ -229,7 +230,8 @@ std::size_t UdpSocket::receive_some(ReceiveSpace& space, std::size_t most,
         batch.packet_bytes = control_value<int>(control);
       } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
         const auto stamp = control_value<timespec>(control);
-        age = arrivals_.age(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), read_clocks());
+        age = arrivals_.age(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), after) +
+              (CrystalClock::now().time_since_epoch() - after.crystal);
       } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
         space.called = address_of(control_value<in_pktinfo>(control).ipi_spec_dst);
       } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
