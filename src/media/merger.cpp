@@ -90,8 +90,8 @@ FrameSlot* Merger::join_slices(MonoTime now, Scan& scan, FrameSlot* slot) {
 
 const std::uint8_t* Merger::decrypt_into(Symbols& store, const PacketRun& run, std::size_t at) {
   std::uint8_t* symbol = store.add();
-  if (symbol == nullptr) return nullptr;     // The pool counts it.
-  if (run.size > 2) store.prefetch_ahead();  // A short run is likely to be all of a small frame.
+  if (symbol == nullptr) return nullptr;  // The pool counts it.
+  if (run.header.scan != 0 || run.header.frame_bytes > 2 * pool_->symbol_bytes()) store.prefetch_ahead();
   if (!decryptor_.decrypt(run, at, symbol)) {
     store.undo();
     counters_.add(Count::kForged);
