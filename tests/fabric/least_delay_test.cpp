@@ -42,6 +42,56 @@ TEST_P(AtEightyMilliseconds, OneFaultCostsNoFrame) {
   }
 }
 
+// The damaged packets come before any good one, and their headers are intact.
+TEST(LeastDelay, APathThatDamagesEveryPacketCostsNoFrame) {
+  for (const Path path : {1, 2}) {
+    Fabric fabric(scene_of(kDelaysMs, 80));
+    fabric.run_to(0s);
+    std::size_t damaged = 0;
+    fabric.tap_media([&](const NodeConfig& /*sender*/, const Address& from, const Batch& batch) {
+      if (batch.path != path) return true;
+      Datagrams copy{from, batch.peer, {batch.bytes.begin(), batch.bytes.end()}, batch.packet_bytes};
+      for (std::size_t at = sizeof(PacketHeader); at < copy.bytes.size(); at += batch.packet_bytes, ++damaged)
+        copy.bytes[at] ^= 1;
+      fabric.world.after(45ms, [&, copy] { fabric.world.inject(copy); });
+      return false;
+    });
+    EXPECT_EQ(fabric.finish().repeats, 0);
+    EXPECT_GT(damaged, 10'000);
+    EXPECT_GT(fabric.sum("a/", "media_packets_forged_total"), 0.9 * static_cast<double>(damaged));
+  }
+}
+
+TEST(LeastDelay, NoKeyAndNonceCoverTwoPacketsThroughSlicesRepairsAndRestarts) {
+  Scene scene = scene_of(kDelaysMs, 80);
+  scene.gateways = 2;
+  scene.events = R"({ at_s = 0.5, for_s = 0.01, do = "kill", node = "v1/g1" },
+                    { at_s = 1.5, for_s = 0.01, do = "kill", node = "a/r1" })";
+  Fabric fabric(scene);
+  std::map<std::pair<Id, Session>, std::map<std::uint64_t, std::uint64_t>> hashes;  // And by counter.
+  std::set<PacketKind> kinds;
+  int slices = 0;
+  int reuses = 0;
+  fabric.tap_media([&](const NodeConfig& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    batch.for_each_packet([&](Bytes bytes) {
+      const PacketHeader header = Packet::parse(bytes).value().header;
+      const std::uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+      const std::uint64_t counter = header.counter;
+      reuses += hashes[{header.sender, header.session}].emplace(counter, hash).first->second == hash ? 0 : 1;
+      kinds.insert(header.kind);
+      slices += header.scan != 0 ? 1 : 0;
+    });
+    return true;
+  });
+  fabric.run_to(490ms);
+  const std::size_t sessions = hashes.size();
+  fabric.run_to(4s);
+  EXPECT_EQ(reuses, 0);
+  EXPECT_GE(hashes.size(), sessions + 2);
+  EXPECT_GT(slices, 0);
+  EXPECT_THAT(kinds, testing::IsSupersetOf({PacketKind::kSource, PacketKind::kRelay, PacketKind::kOutput}));
+}
+
 TEST(LeastDelay, APathThatIsTooSlowCarriesNoPictures) {
   Fabric fabric(scene_of(kDelaysMs, 85));
   std::set<Path> used;

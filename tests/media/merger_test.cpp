@@ -174,6 +174,40 @@ TEST_F(Merging, ABatchIsTakenRunByRunAndADamagedPacketCostsOnlyItself) {
   EXPECT_EQ(merged(100), original);
 }
 
+TEST_F(Merging, OneTwinsDataAndTheOthersParityCombineThoughTheirKeysDiffer) {
+  const GrainPtr picture = picture_of(pool, original);
+  const Shape shape(original.size(), kSymbolBytes);
+  const Rows half = first_rows(shape.data_rows / 2);
+  const Rows parity = first_rows(shape.data_rows - count_rows(half)) << shape.data_rows;
+  SymbolTable table = picture->symbols;
+  Symbols store(pool);
+  ASSERT_TRUE(add_parity(shape, parity, table, store));
+  PacketHeader header = PacketHeader::of(PacketKind::kSource, kCamera, 100);
+  header.frame_bytes = original.size();
+  for (const auto& [gateway, rows] : {std::pair(Id{10}, half), {Id{11}, parity}}) {
+    Encryptor encryptor(Bundle{}.derive(edge_key(gateway)).value(), gateway, 2);
+    encryptor.begin(header, {});
+    for (const std::uint32_t index : shape.indexes(rows)) encryptor.add(index, {table[index], kSymbolBytes});
+    for_each_run(encryptor.batch(1, {}), [&](const PacketRun& run) { merger.take({}, run, window); });
+    EXPECT_EQ(merger.rebuild(*merger.find(kCamera, 100)), rows == parity);
+  }
+  EXPECT_EQ(merged(100), original);
+}
+
+TEST_F(Merging, OnlyTheHeaderOfTheLastAuthenticPacketIsBelievedUnread) {
+  take({packets[0]});
+  const PacketHeader last = Packet::parse(packets[0])->header;
+  for (std::size_t bit = 8; bit < 8 * sizeof(PacketHeader); ++bit) {
+    Buffer forged = packets[0];
+    forged[bit / 8] ^= 1 << bit % 8;
+    const PacketRun run(*Packet::parse(forged));
+    EXPECT_EQ(decryptor.is_authentic(run),
+              run.header.counter != last.counter || run.header.index != last.index)
+        << bit;
+    EXPECT_FALSE(decryptor.is_authentic(run[0]));
+  }
+}
+
 TEST_F(Merging, ACopyIsDroppedBeforeItIsDecrypted) {
   Buffer spoilt = packets[0];
   spoilt.back() ^= 1;
