@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "media/pieces.h"
 #include "show/show.h"
 #include "venue/pairing.h"
 
@@ -18,6 +19,10 @@ class Intake {
   virtual ~Intake() = default;
   /// Copies a whole frame in. One whose number has been delivered before is counted and dropped.
   virtual void deliver(Id flow, FrameNumber frame, Bytes bytes) = 0;
+  /// The same for a frame that holds its own bytes. They are neither copied nor read unless it is sent.
+  virtual void deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) {
+    deliver(flow, frame, pieces.joined());
+  }
   /// Offers a frame that has begun to come, and should have about that many `bytes` and be whole `latency`
   /// after its capture. Empty if there is time to wait for it. All of this is only a guess: nothing is aired
   /// unless `deliver` then gives the same number and bytes.

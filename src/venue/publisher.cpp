@@ -50,6 +50,10 @@ void Publisher::deliver(Id flow, FrameNumber frame, Bytes bytes) {
   workers_.for_frame(*plan_.get()->show, flow, frame).deliver(flow, frame, bytes);
 }
 
+void Publisher::deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) {
+  workers_.for_frame(*plan_.get()->show, flow, frame).deliver_pieces(flow, frame, pieces);
+}
+
 void Publisher::deliver(Id flow, FrameNumber frame, GrainPtr grain) {
   workers_.for_frame(*plan_.get()->show, flow, frame).deliver(flow, frame, std::move(grain));
 }

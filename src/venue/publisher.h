@@ -17,6 +17,7 @@ class Publisher : public Intake {
   Actor& sender(int index) { return *workers_.workers.at(index); }
 
   void deliver(Id flow, FrameNumber frame, Bytes bytes) override;
+  void deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) override;
   /// It holds the grain, uncopied, for as long as the frame may be asked for.
   void deliver(Id flow, FrameNumber frame, GrainPtr grain);
   SliceSink begin_slices(Id flow, FrameNumber frame, Duration latency, std::size_t bytes) override;

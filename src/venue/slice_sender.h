@@ -27,6 +27,7 @@ class SliceSender {
 
   /// A frame's first slice settles where all of them go.
   void add(MonoTime now, const VenuePlan& plan, const Slice& slice);
+  bool has_started(Id flow, FrameNumber frame) const { return started_.contains({frame, flow}); }
   /// Sends the rest of the frame and its parity, if the slices that have left are the start of this very
   /// picture. Returns the copies that are then on their way.
   std::vector<Copy> finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture);

@@ -55,6 +55,12 @@ void VenueWorker::deliver(Id flow, FrameNumber frame, GrainPtr grain) {
   wake();
 }
 
+void VenueWorker::deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) {
+  if (pieces.size() > kMaxFrameBytes) return deliver(flow, frame, nullptr);
+  delivered_.post({.flow = flow, .frame = frame, .unbuilt = pieces});
+  wake();
+}
+
 SliceSink VenueWorker::slice_sink(Slice next) {
   return [this, next](Bytes so_far) mutable {
     const std::size_t symbol = kit_.pool->symbol_bytes();
@@ -102,6 +108,7 @@ void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder
     next = std::min({next, turn.start, kit_.timebase.mono(held_until)});
     return;
   }
+  if (!build(captured)) return;
   const MonoTime frame_due = due(order, captured.frame);
   Route route = order.route;
   const Duration pacing = route.narrow(Supply::whole(kit_.rate), frame_due - now).pacing;
@@ -291,7 +298,8 @@ void VenueWorker::keep(MonoTime now, Captured captured) {
   const bool far_ahead = captured.frame > plan_->show->rate.frame_at(kit_.timebase.show(now) + 1s);
   // One with a wrong timestamp may have come ahead of its turn.
   const auto place = std::ranges::lower_bound(frames, captured.frame, {}, &Captured::frame);
-  if (!captured.grain || far_ahead || (place != frames.end() && place->frame == captured.frame)) {
+  const bool is_empty = !captured.grain && captured.unbuilt.size() == 0;
+  if (is_empty || far_ahead || (place != frames.end() && place->frame == captured.frame)) {
     kit_.counters.add(Count::kFramesRefused);
     return;
   }
@@ -302,8 +310,18 @@ void VenueWorker::keep(MonoTime now, Captured captured) {
   }
   signals_.post(
       {captured.flow, captured.frame, kit_.timebase.show(now) - plan_->show->rate.capture(captured.frame)});
-  captured.copies = slice_sender_.finish(now, captured.flow, captured.frame, captured.grain);
+  if (slice_sender_.has_started(captured.flow, captured.frame) && build(captured))
+    captured.copies = slice_sender_.finish(now, captured.flow, captured.frame, captured.grain);
   fill_orders(now, *frames.insert(place, std::move(captured)));
+}
+
+bool VenueWorker::build(Captured& captured) {
+  if (captured.unbuilt.size() > 0) {
+    const Pieces pieces = std::exchange(captured.unbuilt, {});
+    captured.grain = make_grain(kit_.pool, pieces.checksum(), pieces.parts());
+    if (!captured.grain) kit_.counters.add(Count::kFramesRefused);
+  }
+  return captured.grain != nullptr;
 }
 
 MonoTime VenueWorker::due(const SendOrder& order, FrameNumber frame) const {
@@ -322,7 +340,6 @@ Transmission VenueWorker::transmission(const Captured& captured, MonoTime finish
 void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
   const auto* orders = lookup(plan_->orders, captured.flow);
   if (orders == nullptr) return;
-  const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   const Flow* flow = lookup(plan_->show->flows, captured.flow);
   const Supply supply = flow != nullptr ? Supply(kit_.rate, *flow) : Supply::whole(kit_.rate);
   std::map<MonoTime, Load> loads;
@@ -337,6 +354,8 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
         continue;
       }
     }
+    if (!build(captured)) return;
+    const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
     Route route = order.route;
     const Crossing crossing = route.narrow(supply, frame_due - now);
     const Copy own(order.hub, route, now + crossing.pacing);
@@ -409,7 +428,7 @@ void VenueWorker::serve(MonoTime now, Resend request) {
   const auto copy = std::ranges::find(captured->copies, order.hub, &Copy::hub);
   const bool is_too_soon = copy == captured->copies.end() ? next_turns_.contains(nack.flow)
                                                           : now < copy->soonest_nack(order.route);
-  if (is_too_soon) return;
+  if (is_too_soon || !build(*captured)) return;
 
   const Crossing crossing = order.route.narrow(Supply::whole(kit_.rate), frame_due - now);
   SymbolGroup group{nack.fill(*captured->grain), order.route.lanes};

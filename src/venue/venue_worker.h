@@ -32,6 +32,7 @@ class VenueWorker final : public MediaWorker {
 
   void deliver(Id flow, FrameNumber frame, Bytes bytes);
   void deliver(Id flow, FrameNumber frame, GrainPtr grain);
+  void deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces);
   /// Cuts one frame into slices, from `next` on.
   SliceSink slice_sink(Slice next);
   void resend(Resend request);
@@ -43,6 +44,7 @@ class VenueWorker final : public MediaWorker {
     GrainPtr grain;
     std::vector<Copy> copies;
     std::set<Id> resent_to;  ///< Hubs.
+    Pieces unbuilt;          ///< In place of `grain`, until the frame is first sent.
   };
 
   /// All that is to leave of one frame at one pace, which is coded and encrypted together.
@@ -66,6 +68,8 @@ class VenueWorker final : public MediaWorker {
   MonoTime wait_for_picture(MonoTime now, const Captured& captured) const;
   MonoTime release_sounds(MonoTime now);
   void keep(MonoTime now, Captured captured);
+  /// Gives the frame its grain, if it has none yet. False if the pool has no room.
+  bool build(Captured& captured);
   void fill_late_orders(MonoTime now, Id flow);
   void fill_orders(MonoTime now, Captured& captured, bool is_late = false);
   std::uint64_t turn_of(Id flow, FrameNumber frame) const;
