@@ -14,13 +14,12 @@ namespace framelock {
 namespace {
 
 constexpr std::size_t kSymbolBytes = 1388;
-constexpr Id kDeadRouter{1};
-constexpr Path kDeadPath = 1;
 constexpr std::uint32_t kOfPicture = ~0U;
 
 struct Options {
   int paths = 4;
   std::string dies = "router";
+  std::uint32_t which = 1;  ///< Of the routers or paths.
   bool twins = false;
   bool sliced = false;
   bool rides = false;
@@ -66,9 +65,9 @@ void add_packets(const Options& options, const Shape& shape, double loss, Part p
                     std::back_inserter(groups));
   for (const SymbolGroup& group : groups) {
     for (const Lane& lane : group.lanes) {
-      const bool is_doomed = options.dies == "path"   ? lane.path == kDeadPath
+      const bool is_doomed = options.dies == "path"   ? lane.path == options.which
                              : options.dies == "twin" ? part == Part::kEvenRows
-                                                      : options.dies == "router" && lane.peer == kDeadRouter;
+                                                      : options.dies == "router" && lane.peer == Id{options.which};
       const std::size_t scan = 2 * static_cast<std::size_t>(lane.peer) + (part == Part::kOddRows ? 1 : 0);
       for (const std::uint32_t index : group.indexes)
         paths.at(lane.path - 1).push_back({index, is_doomed || index == kOfPicture, scan});
@@ -159,6 +158,7 @@ int main(int argc, char** argv) {
   app.add_option("--frames", options.frames);
   app.add_option("--paths", options.paths)->check(CLI::Range(1, 4));
   app.add_option("--dies", options.dies)->check(CLI::IsMember({"router", "path", "twin", "nothing"}));
+  app.add_option("--which", options.which, "The router or path that dies");
   app.add_flag("--twins", options.twins);
   app.add_flag("--sliced", options.sliced);
   app.add_flag("--rides", options.rides);

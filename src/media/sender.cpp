@@ -44,59 +44,6 @@ void split_into_batches(Transmission& transmission, std::size_t first) {
 
 }  // namespace
 
-std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape,
-                                       std::uint32_t most_rows) {
-  Rows left = 0;
-  for (const RowShare& share : shares) left |= share.rows;
-  std::vector<SymbolGroup> groups;
-  while (left != 0) {
-    const Rows first = left & -left;
-    Rows alike = left;
-    SymbolGroup& group = groups.emplace_back();
-    for (const RowShare& share : shares) {
-      const bool takes = (share.rows & first) != 0;
-      alike &= takes ? share.rows : ~share.rows;
-      if (takes) group.lanes.push_back(share.lane);
-    }
-    while (count_rows(alike) > most_rows) alike ^= std::bit_floor(alike);
-    group.indexes = shape.indexes(alike);
-    left &= ~alike;
-  }
-  return groups;
-}
-
-std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
-                                    std::size_t symbol_bytes) {
-  const auto batch = static_cast<std::uint32_t>(Encryptor::batch_packets(symbol_bytes));
-  return group_symbols(shares, shape, std::max(1U, batch / shape.blocks));
-}
-
-std::vector<SymbolGroup> seat_rows(std::vector<SymbolGroup> rows, std::span<const SymbolGroup> groups) {
-  std::vector<Id> peers;
-  for (const SymbolGroup& row : rows) {
-    for (const Lane& lane : row.lanes) {
-      if (std::ranges::count(peers, lane.peer) == 0) peers.push_back(lane.peer);
-    }
-  }
-  const auto is_wanted = [&](const Lane& lane) { return std::ranges::count(peers, lane.peer) > 0; };
-  std::vector<SymbolGroup> seats;
-  seats.reserve(groups.size());
-  for (auto waiting = rows.begin(); waiting != rows.end();) {
-    if (seats.size() == groups.size()) return {};
-    const SymbolGroup& group = groups[seats.size()];
-    SymbolGroup& seat = seats.emplace_back();
-    if (group.indexes.size() < Shape::kRunPackets || !std::ranges::all_of(group.lanes, is_wanted)) continue;
-    const auto is_served = [&](const Lane& lane) { return std::ranges::count(group.lanes, lane) > 0; };
-    const auto row = std::find_if(waiting, rows.end(), [&](const SymbolGroup& each) {
-      return std::ranges::all_of(each.lanes, is_served);
-    });
-    if (row == rows.end()) continue;
-    std::rotate(waiting, row, row + 1);
-    seat = std::move(*waiting++);
-  }
-  return seats;
-}
-
 bool Sender::takes_rider(const Job& job, Id flow, const Transmission& rider) {
   const Transmission& own = job.transmission;
   return own.flow == flow && own.frame == rider.frame && !job.rider && own.priority <= rider.priority &&
@@ -135,8 +82,7 @@ void Sender::add(Transmission transmission) {
   next_batch_ = std::min(next_batch_, transmission.finish_by);
   Job job{std::move(transmission)};
   job.placed_as = placed_as(*kit_.show, job.transmission.flow);
-  for (const SymbolGroup& group : job.transmission.groups)
-    job.packets_left += group.indexes.size() * group.lanes.size();
+  job.packets_left = packets_in(job.transmission.groups);
   const auto place = place_for(job.transmission);
   jobs_.insert(place, std::move(job));
   // The last batch was paced for less work. Waiting out a resend's pace would squeeze the next frames into a
@@ -180,7 +126,7 @@ bool Sender::prepare(Job& job) {
   job.symbols = grain.symbols;
   std::uint32_t last = 0;
   for (const SymbolGroup& group : job.transmission.groups)
-    last = std::max(last, group.indexes.empty() ? 0 : group.indexes.back());
+    last = std::max(last, group.indexes.empty() ? 0 : std::ranges::max(group.indexes));
   if (last < job.symbols.size()) return true;
   const Shape shape(grain.bytes, grain.symbol_bytes);
   Rows rows = 0;

@@ -398,8 +398,7 @@ void VenueWorker::send(Load load) {
       std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
     auto groups = shape.is_spaced ? group_symbols(shares, shape, 1)
                                   : interleave(shares, shape, transmission.grain->symbol_bytes);
-    packets = 0;
-    for (const SymbolGroup& group : groups) packets += group.indexes.size() * group.lanes.size();
+    packets = packets_in(groups);
     return groups;
   };
   const Shape shape(transmission.grain->bytes, transmission.grain->symbol_bytes);
