@@ -75,6 +75,8 @@ struct Route {
   bool covers_two_paths = false;
   /// Even Cover::kLossOnly is more than its paths carry, so it takes a far greater risk.
   bool is_bare = false;
+  /// As in a Subscription. It is dealt the data.
+  Id first_replica{};
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in

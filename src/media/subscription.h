@@ -34,6 +34,8 @@ struct Subscription {
   Priority priority = Priority::kOnAir;
   Duration delay{};  ///< A frame is of no use later than this after its capture.
   Id production{};   ///< For which a router wants it.
+  /// The replica that sends first, of the output that airs or previews it. All replicas name the same.
+  Id first_replica{};
 
   bool covers(FrameNumber frame) const { return frame >= first && frame <= last; }
   bool operator==(const Subscription&) const = default;

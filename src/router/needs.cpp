@@ -7,6 +7,7 @@
 #include "router/recipe.h"
 #include "schedule/sound_levels.h"
 #include "show/crossing.h"
+#include "show/placement.h"
 #include "show/shuffles.h"
 
 namespace framelock {
@@ -20,6 +21,12 @@ std::vector<Duration> ways_of(const std::vector<PathHealth>& paths) {
 
 void keep_if_any(std::vector<PathHealth>& paths, const auto& is_kept) {
   if (std::ranges::any_of(paths, is_kept)) std::erase_if(paths, std::not_fn(is_kept));
+}
+
+Id first_replica_of(const Show& show, const Output& output) {
+  if (output.deliveries.empty()) return {};
+  const Id standby = standby_of(show, output, show.nodes.at(output.deliveries.front().receiver).site);
+  return output.replicas[output.replicas[0] == standby ? 1 : 0];
 }
 
 }  // namespace
@@ -65,7 +72,9 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
       if (cut.settings) older_settings.insert(cut.settings.get());
     }
     // One that only the other routers' show files have is not made here.
-    if (const Output* config = lookup(show.outputs, id))
+    const Output* config = lookup(show.outputs, id);
+    const std::size_t its_first = subscriptions.size();
+    if (config != nullptr)
       std::ranges::copy(frames_on_air(show, *config, output, delay, oldest, horizon),
                         std::back_inserter(subscriptions));
     for (const Standby& standby : output.standby) {
@@ -76,6 +85,9 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
         subscriptions.push_back(
             {standby.camera, standby.backlog, standby.first - 1, Priority::kBacklog, delay});
     }
+    const Id first_replica = config != nullptr ? first_replica_of(show, *config) : Id{};
+    for (Subscription& subscription : std::span(subscriptions).subspan(its_first))
+      subscription.first_replica = first_replica;
   }
   for (const Id camera : production.carried)
     subscriptions.push_back({camera, 0, kForever, Priority::kCarried, delay});
