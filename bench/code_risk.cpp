@@ -14,6 +14,7 @@ namespace framelock {
 namespace {
 
 constexpr std::size_t kSymbolBytes = 1388;
+constexpr Id kFirstReplica{1};
 constexpr std::uint32_t kOfPicture = ~0U;
 
 struct Options {
@@ -49,7 +50,7 @@ std::vector<SymbolGroup> ride(const Route& route, const Shape& shape) {
 }
 
 void add_packets(const Options& options, const Shape& shape, double loss, Part part, PathPackets& paths) {
-  Route route{.cover = Cover::kAnyPathOrPeer, .loss = loss, .part = part};
+  Route route{.cover = Cover::kAnyPathOrPeer, .loss = loss, .part = part, .first_replica = kFirstReplica};
   for (const Id peer : {Id{1}, Id{2}, Id{3}}) {
     for (Path path = 1; path <= options.paths; ++path) route.lanes.push_back({peer, path});
   }
@@ -59,9 +60,12 @@ void add_packets(const Options& options, const Shape& shape, double loss, Part p
   std::vector<SymbolGroup> groups;
   for (std::uint32_t index = 0; options.sliced && index < shape.symbols; ++index)
     groups.push_back({{index}, lanes_for_slice(route, 0, index / Slice::kSymbols)});
+  const std::vector<RowShare> shares = allot_rows(route, shape, 0);
+  RowTrade trade;
+  trade.add_copy(shares, route.first_replica);
   std::ranges::copy(options.sliced  ? group_symbols(parity_after_slices(route, shape, 0), shape, 1)
                     : options.rides ? ride(route, shape.spaced())
-                                    : interleave(allot_rows(route, shape, 0), shape, kSymbolBytes),
+                                    : interleave(shares, shape, kSymbolBytes, trade),
                     std::back_inserter(groups));
   for (const SymbolGroup& group : groups) {
     for (const Lane& lane : group.lanes) {

@@ -60,9 +60,12 @@ class Deal {
     for (const Lane& lane : route.lanes) shares_.push_back({lane});
     // Ties go to the earliest share, so paths and peers each take turns to be first, second and so on.
     const Lane& first = route.lanes[turn % route.lanes.size()];
+    // But the first replicas of all hubs have the same rows, so that one RowTrade serves them all.
+    const bool has_first = route.part == Part::kAllRows && std::ranges::count(peers_, route.first_replica) > 0;
+    const Id first_peer = has_first ? route.first_replica : first.peer;
     std::ranges::sort(shares_, {}, [&](const RowShare& share) {
       const Lane& lane = share.lane;
-      return std::tuple(lane.path < first.path, lane.path, lane.peer < first.peer, lane.peer);
+      return std::tuple(lane.path < first.path, lane.path, lane.peer < first_peer, lane.peer);
     });
   }
 

@@ -1,6 +1,7 @@
 #include "media/symbol_groups.h"
 
 #include <boost/container/small_vector.hpp>
+#include <numeric>
 
 #include "media/encryptor.h"
 
@@ -17,6 +18,7 @@ struct Turn {
   std::uint32_t lent_first = 0;
   std::uint32_t order = 0;
 };
+using Places = RowTrade::Places;
 using Turns = boost::container::small_vector<Turn, kMaxRows>;
 
 Rows lowest_of(Rows rows) { return rows & -rows; }
@@ -51,8 +53,9 @@ void add_whole_rows(Turns& turns, const Shape& shape, Rows rows, std::uint32_t m
   }
 }
 
-void add_even_batches(Turns& turns, const Shape& shape, Rows rows, std::uint32_t batch) {
-  const bool ends_in_padding = std::bit_floor(rows) == shape.row_of(shape.symbols - 1);
+void add_even_batches(Turns& turns, const Shape& shape, const Places& traded, Rows rows,
+                      std::uint32_t batch) {
+  const bool ends_in_padding = traded[std::bit_width(rows) - 1] == shape.data_rows - 1;
   const std::uint32_t places = count_rows(rows) * shape.blocks -
                                (ends_in_padding ? shape.index(shape.data_rows, 0) - shape.symbols : 0);
   const std::uint32_t batches = (places + batch - 1) / batch;
@@ -78,20 +81,21 @@ Rows add_lending_pairs(Turns& turns, const Shape& shape, Rows rows, Rows on_path
   return rows;
 }
 
-void list_symbols(const Shape& shape, Rows rows, std::uint32_t first, std::uint32_t end,
+void list_symbols(const Shape& shape, const Places& traded, Rows rows, std::uint32_t first, std::uint32_t end,
                   std::vector<std::uint32_t>& indexes) {
   std::uint32_t row_begins = 0;
   for_each_row(rows, [&](std::uint32_t row) {
     const std::uint32_t row_ends = row_begins + shape.blocks;
     for (std::uint32_t place = std::max(first, row_begins); place < std::min(end, row_ends); ++place) {
-      if (const std::uint32_t index = shape.index(row, place - row_begins); !shape.is_padding(index))
+      if (const std::uint32_t index = shape.index(traded[row], place - row_begins); !shape.is_padding(index))
         indexes.push_back(index);
     }
     row_begins = row_ends;
   });
 }
 
-std::vector<SymbolGroup> groups_of(Turns& turns, const std::vector<RowShare>& shares, const Shape& shape) {
+std::vector<SymbolGroup> groups_of(Turns& turns, const std::vector<RowShare>& shares, const Shape& shape,
+                                   const Places& traded) {
   for (Turn& turn : turns) {
     turn.order = shape.index(std::countr_zero(without_lowest(turn.rows, turn.first / shape.blocks)),
                              turn.first % shape.blocks);
@@ -102,8 +106,8 @@ std::vector<SymbolGroup> groups_of(Turns& turns, const std::vector<RowShare>& sh
   for (const Turn& turn : turns) {
     SymbolGroup& group = groups.emplace_back();
     group.indexes.reserve(turn.end - turn.first + (turn.lender != 0 ? shape.blocks - turn.lent_first : 0));
-    list_symbols(shape, turn.lender, turn.lent_first, shape.blocks, group.indexes);
-    list_symbols(shape, turn.rows, turn.first, turn.end, group.indexes);
+    list_symbols(shape, traded, turn.lender, turn.lent_first, shape.blocks, group.indexes);
+    list_symbols(shape, traded, turn.rows, turn.first, turn.end, group.indexes);
     const auto takes = [&](const RowShare& share) { return (share.rows & turn.rows) != 0; };
     group.lanes.reserve(std::ranges::count_if(shares, takes));
     for (const RowShare& share : shares) {
@@ -115,6 +119,30 @@ std::vector<SymbolGroup> groups_of(Turns& turns, const std::vector<RowShare>& sh
 
 }  // namespace
 
+void RowTrade::add_copy(std::span<const RowShare> shares, Id first_replica) {
+  Rows all = 0;
+  Rows at_first = 0;
+  for (const RowShare& share : shares) {
+    // Rows that go twice are the data already, so that either way is enough with nothing to decode.
+    tradable_ &= ~(all & share.rows);
+    all |= share.rows;
+    at_first |= share.lane.peer == first_replica ? share.rows : 0;
+  }
+  if (all != 0) tradable_ &= all;
+  if (at_first != all) at_first_ |= at_first;
+}
+
+Places RowTrade::places(const Shape& shape) const {
+  Places places;
+  std::iota(places.begin(), places.end(), 0);
+  Rows parity = tradable_ & at_first_ & ~first_rows(shape.data_rows);
+  Rows data = tradable_ & ~at_first_ & first_rows(shape.data_rows);
+  // The data that stays with the neighbours leaves first, since it has a hop more to go.
+  for (; parity != 0 && data != 0; parity ^= lowest_of(parity), data ^= std::bit_floor(data))
+    std::swap(places[std::countr_zero(parity)], places[std::bit_width(data) - 1]);
+  return places;
+}
+
 std::size_t packets_in(std::span<const SymbolGroup> groups) {
   std::size_t packets = 0;
   for (const SymbolGroup& group : groups) packets += group.indexes.size() * group.lanes.size();
@@ -122,15 +150,16 @@ std::size_t packets_in(std::span<const SymbolGroup> groups) {
 }
 
 std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, const Shape& shape,
-                                       std::uint32_t most_rows) {
+                                       std::uint32_t most_rows, const RowTrade& trade) {
   Turns turns;
   for_each_alike(shares,
                  [&](Rows rows, Rows /*on_paths*/) { add_whole_rows(turns, shape, rows, most_rows); });
-  return groups_of(turns, shares, shape);
+  return groups_of(turns, shares, shape, trade.places(shape));
 }
 
 std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
-                                    std::size_t symbol_bytes) {
+                                    std::size_t symbol_bytes, const RowTrade& trade) {
+  const Places traded = trade.places(shape);
   const auto batch = static_cast<std::uint32_t>(Encryptor::batch_packets(symbol_bytes));
   // In the blocks that are lent, a path's lanes take turns only by twos. So those must be few.
   const std::uint32_t overflow = shape.blocks % batch;
@@ -138,11 +167,11 @@ std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const S
   Turns turns;
   for_each_alike(shares, [&](Rows rows, Rows on_paths) {
     const Rows between = on_paths & ~rows & (std::bit_floor(rows) - lowest_of(rows));
-    if (between == 0) return add_even_batches(turns, shape, rows, batch);
+    if (between == 0) return add_even_batches(turns, shape, traded, rows, batch);
     if (may_lend) rows = add_lending_pairs(turns, shape, rows, on_paths, overflow);
     add_whole_rows(turns, shape, rows, std::max(1U, batch / shape.blocks));
   });
-  return groups_of(turns, shares, shape);
+  return groups_of(turns, shares, shape, traded);
 }
 
 std::vector<SymbolGroup> seat_rows(std::vector<SymbolGroup> rows, std::span<const SymbolGroup> groups) {

@@ -30,6 +30,20 @@ bool are_alike(const SendOrder& one, const SendOrder& other) {
          one.route.part == other.route.part;
 }
 
+/// A copy for each route, and the `shares` that are dealt already.
+std::vector<SymbolGroup> deal_copies(std::span<const Route> routes, std::vector<RowShare> shares,
+                                     const Shape& shape, std::uint64_t turn, std::size_t symbol_bytes) {
+  RowTrade trade;
+  trade.add_copy(shares, {});
+  for (const Route& route : routes) {
+    const std::vector<RowShare> copy = allot_rows(route, shape, turn);
+    trade.add_copy(copy, route.first_replica);
+    shares.insert(shares.end(), copy.begin(), copy.end());
+  }
+  return shape.is_spaced ? group_symbols(shares, shape, 1, trade)
+                         : interleave(shares, shape, symbol_bytes, trade);
+}
+
 }  // namespace
 
 VenueWorker::VenueWorker(Node& node, int index, WorkerCommons& commons, const Latest<VenuePlan>& plan,
@@ -115,7 +129,7 @@ void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   Transmission load = transmission(captured, now + std::min(pacing, turn.end - turn.start));
   load.deadline = frame_due - route.quickest;
-  load.groups = interleave(allot_rows(route, shape, captured.frame), shape, captured.grain->symbol_bytes);
+  load.groups = deal_copies({&route, 1}, {}, shape, captured.frame, captured.grain->symbol_bytes);
   captured.copies.emplace_back(order.hub, route, load.finish_by);
   backlog_sender_.add(std::move(load));
 }
@@ -393,11 +407,7 @@ void VenueWorker::send(Load load) {
   const std::uint64_t turn = turn_of(transmission.flow, transmission.frame);
   std::size_t packets = 0;
   const auto deal = [&](const Shape& shape) {
-    std::vector<RowShare> shares = load.top_ups;
-    for (const Route& route : load.routes)
-      std::ranges::copy(allot_rows(route, shape, turn), std::back_inserter(shares));
-    auto groups = shape.is_spaced ? group_symbols(shares, shape, 1)
-                                  : interleave(shares, shape, transmission.grain->symbol_bytes);
+    auto groups = deal_copies(load.routes, load.top_ups, shape, turn, transmission.grain->symbol_bytes);
     packets = packets_in(groups);
     return groups;
   };
