@@ -13,9 +13,6 @@ struct Turn {
   Rows rows = 0;
   std::uint32_t first = 0;
   std::uint32_t end = 0;
-  /// The places from `lent_first` on in this other row go ahead of them.
-  Rows lender = 0;
-  std::uint32_t lent_first = 0;
   std::uint32_t order = 0;
 };
 using Places = RowTrade::Places;
@@ -65,22 +62,6 @@ void add_even_batches(Turns& turns, const Shape& shape, const Places& traded, Ro
   }
 }
 
-/// For rows that just overflow a batch. Every second row on a path lends its overflow to another of its lane,
-/// which saves a batch. The path still carries the blocks in order, again and again. Returns the other rows.
-Rows add_lending_pairs(Turns& turns, const Shape& shape, Rows rows, Rows on_paths, std::uint32_t overflow) {
-  Rows lenders = 0;
-  for (Rows rest = without_lowest(on_paths, 1); rest != 0; rest = without_lowest(rest, 2))
-    lenders |= lowest_of(rest);
-  while ((rows & lenders) != 0 && (rows & ~lenders) != 0) {
-    const Rows lender = lowest_of(rows & lenders);
-    const Rows taker = lowest_of(rows & ~lenders);
-    turns.push_back({lender, 0, shape.blocks - overflow});
-    turns.push_back({taker, 0, shape.blocks, lender, shape.blocks - overflow});
-    rows &= ~(lender | taker);
-  }
-  return rows;
-}
-
 void list_symbols(const Shape& shape, const Places& traded, Rows rows, std::uint32_t first, std::uint32_t end,
                   std::vector<std::uint32_t>& indexes) {
   std::uint32_t row_begins = 0;
@@ -105,8 +86,7 @@ std::vector<SymbolGroup> groups_of(Turns& turns, const std::vector<RowShare>& sh
   groups.reserve(turns.size());
   for (const Turn& turn : turns) {
     SymbolGroup& group = groups.emplace_back();
-    group.indexes.reserve(turn.end - turn.first + (turn.lender != 0 ? shape.blocks - turn.lent_first : 0));
-    list_symbols(shape, traded, turn.lender, turn.lent_first, shape.blocks, group.indexes);
+    group.indexes.reserve(turn.end - turn.first);
     list_symbols(shape, traded, turn.rows, turn.first, turn.end, group.indexes);
     const auto takes = [&](const RowShare& share) { return (share.rows & turn.rows) != 0; };
     group.lanes.reserve(std::ranges::count_if(shares, takes));
@@ -161,14 +141,10 @@ std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const S
                                     std::size_t symbol_bytes, const RowTrade& trade) {
   const Places traded = trade.places(shape);
   const auto batch = static_cast<std::uint32_t>(Encryptor::batch_packets(symbol_bytes));
-  // In the blocks that are lent, a path's lanes take turns only by twos. So those must be few.
-  const std::uint32_t overflow = shape.blocks % batch;
-  const bool may_lend = overflow > 0 && 2 * overflow <= batch && 3 * overflow <= shape.blocks;
   Turns turns;
   for_each_alike(shares, [&](Rows rows, Rows on_paths) {
     const Rows between = on_paths & ~rows & (std::bit_floor(rows) - lowest_of(rows));
     if (between == 0) return add_even_batches(turns, shape, traded, rows, batch);
-    if (may_lend) rows = add_lending_pairs(turns, shape, rows, on_paths, overflow);
     add_whole_rows(turns, shape, rows, std::max(1U, batch / shape.blocks));
   });
   return groups_of(turns, shares, shape, traded);
