@@ -83,7 +83,7 @@ class OneCameraRouter final : public Node {
         subscription_{camera_.id, 0, kForever, Priority::kOnAir, delay},
         workers_(*this, 2 * bytes_in(kCameraMbps, delay), shared_),
         tap_(*workers_.workers.front(), shared_.frames, camera_.id, std::move(deliver)) {
-    shared_.plan.publish({shared_show()});
+    shared_.publish({shared_show()});
   }
 
   Actor& worker(int /*index*/) override { return tap_; }
@@ -98,9 +98,9 @@ class OneCameraRouter final : public Node {
       next_plan_ = now + kRate.period();
       subscriber_.ask(now, {{camera_.venue, {subscription_}}});
       shared_.arrivals.take();
-      shared_.plan.publish({.show = shared_show(),
-                            .hold = subscription_.delay,
-                            .needs = {time_need(show(), subscription_, Id{}, link(now, camera_.venue))}});
+      shared_.publish({.show = shared_show(),
+                       .hold = subscription_.delay,
+                       .needs = {time_need(show(), subscription_, Id{}, link(now, camera_.venue))}});
     }
     for (const Nack& nack : shared_.resends.take()) send(now, camera_.venue, Topic::kNack, nack);
     return std::min({next_plan_, subscriber_.poll(now), reporter_.poll(now)});

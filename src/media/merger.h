@@ -23,7 +23,6 @@ struct FrameSlot {
   Duration transit{};    ///< The longest that a symbol took straight from the venue.
   std::uint32_t first_sent_us = 0;                   ///< The stamp of the first that came.
   bool was_sent_again = false;                       ///< Some left the venue long after that.
-  bool has_relayed = false;                          ///< Some of its symbols came from another router.
   std::array<ShowTime, kMaxPaths + 1> reached_by{};  ///< When the last came straight from the venue, by Path.
   std::array<Duration, kMaxPaths + 1> transit_by{};  ///< How long that one took.
 
@@ -32,12 +31,14 @@ struct FrameSlot {
 
 /// The frames for which packets are taken.
 struct FrameWindow {
+  static constexpr Duration kAhead = 100ms;
+
   FrameNumber first = 0;
   FrameNumber last = -1;
 
   /// Frames from `oldest` ago until a little ahead, which allows for a sender's clock.
   static FrameWindow around(Rate rate, ShowTime now, Duration oldest) {
-    return {rate.frame_from(now - oldest), rate.frame_at(now + 100ms)};
+    return {rate.frame_from(now - oldest), rate.frame_at(now + kAhead)};
   }
   bool contains(FrameNumber frame) const { return frame >= first && frame <= last; }
 };

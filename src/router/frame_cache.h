@@ -1,10 +1,12 @@
 #pragma once
 
-#include <map>
+#include <array>
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
 #include "media/grain.h"
-#include "show/show.h"
+#include "time/rate.h"
 
 namespace framelock {
 
@@ -15,45 +17,33 @@ class FrameCache {
   using Workers = std::uint32_t;
 
   /// Returns the workers that were waiting for it.
-  Workers put(Id flow, FrameNumber frame, GrainPtr grain) {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(entries_[{frame, flow}], {std::move(grain), true}).waiting;
-  }
+  Workers put(Id flow, FrameNumber frame, GrainPtr grain);
   /// A first packet of the frame has come.
-  void begin(Id flow, FrameNumber frame) {
-    const std::scoped_lock lock(mutex_);
-    entries_[{frame, flow}].has_begun = true;
-  }
-  bool has_any_begun(Id flow, FrameNumber first, FrameNumber last) {
-    const std::scoped_lock lock(mutex_);
-    for (FrameNumber frame = first; frame <= last; ++frame) {
-      if (const Entry* entry = lookup(entries_, std::pair(frame, flow)); entry != nullptr && entry->has_begun)
-        return true;
-    }
-    return false;
-  }
+  void begin(Id flow, FrameNumber frame);
+  bool has_any_begun(Id flow, FrameNumber first, FrameNumber last);
   /// Null if it is not here, and then `waiting` are among those that `put` returns.
-  GrainPtr get(Id flow, FrameNumber frame, Workers waiting = 0) {
-    const std::scoped_lock lock(mutex_);
-    Entry& entry = entries_[{frame, flow}];
-    entry.waiting |= entry.grain ? 0 : waiting;
-    return entry.grain;
-  }
-  /// Lets go of all frames outside this range.
-  void keep_only(FrameNumber first, FrameNumber last) {
-    const std::scoped_lock lock(mutex_);
-    entries_.erase(entries_.begin(), entries_.lower_bound({first, Id{}}));
-    entries_.erase(entries_.lower_bound({last + 1, Id{}}), entries_.end());
-  }
+  GrainPtr get(Id flow, FrameNumber frame, Workers waiting = 0);
+  /// Lets go of all frames outside this range, and takes no earlier ones from now on.
+  void keep_only(FrameNumber first, FrameNumber last);
 
  private:
+  static constexpr FrameNumber kShelves = 16;
+
   struct Entry {
     GrainPtr grain;
     bool has_begun = false;
     Workers waiting = 0;
   };
-  std::mutex mutex_;
-  std::map<std::pair<FrameNumber, Id>, Entry> entries_;
+  /// Frame numbers take turns, so a period's old frames lie together, and their memory serves again.
+  struct alignas(kCacheLine) Shelf {
+    std::mutex mutex;
+    boost::unordered_flat_map<std::pair<FrameNumber, Id>, Entry> entries;
+  };
+
+  Shelf& shelf_of(FrameNumber frame) { return shelves_[frame & (kShelves - 1)]; }
+
+  std::array<Shelf, kShelves> shelves_;
+  std::atomic<FrameNumber> first_ = 0;
 };
 
 }  // namespace framelock

@@ -30,112 +30,166 @@ Arrival arrival_of(const Need& need, const FrameSlot& slot, ShowTime capture) {
   return arrival;
 }
 
-/// Small frames that have slack to spare wait for each other, so that one turn serves several. Large ones
-/// would meet on the LAN.
-ShowTime first_look(const Need& need, const FrameTimeline& timeline, ShowTime start) {
-  constexpr Duration kLongestWait = 10ms;
-  if (need.usual_packets > kFewPackets) return start;
-  return start + std::min((timeline.due() - start) / 8, kLongestWait);
+/// No more than a row's worth of its data is missing, as after a run of loss. That will not come by waiting.
+bool lacks_little(const Assembly& assembly) {
+  const Shape& shape = assembly.shape();
+  std::uint32_t missing = 0;
+  for (const Rows rows : assembly.held()) missing += count_rows(first_rows(shape.data_rows) & ~rows);
+  return missing <= shape.blocks;
+}
+
+bool is_too_slow(const Need& need) { return need.usual_arrival > need.frames.delay; }
+
+bool is_same_need(const Need& one, const Need& other) {
+  return one.frames == other.frames && one.output == other.output && one.placed_as == other.placed_as;
 }
 
 }  // namespace
 
-void FrameRepair::follow(std::vector<Need> needs) {
-  // A plan comes with every tick, and seldom changes what is needed.
-  const bool is_same = std::ranges::equal(needs, needs_, {}, &Need::frames, &Need::frames);
-  needs_ = std::move(needs);
-  if (is_same) return;
-  first_open_.assign(needs_.size(), 0);
-  look_at_all();
+void FrameRepair::follow(const std::vector<Need>& needs) {
+  if (!std::ranges::equal(needs, watches_, is_same_need, {}, &Watch::need)) {
+    const std::vector<Watch> watches = std::exchange(watches_, {});
+    const std::vector<Trigger> triggers = std::exchange(triggers_, {});
+    // Those that stay keep their order.
+    auto rest = watches.begin();
+    for (const Need& need : needs) {
+      const auto old =
+          std::find_if(rest, watches.end(), [&](const Watch& each) { return is_same_need(each.need, need); });
+      const bool stays = old != watches.end();
+      watches_.push_back(stays ? *old : Watch{need, ring_for(need, watches)});
+      triggers_.push_back(stays ? triggers[old - watches.begin()] : Trigger{need.frames.flow});
+      if (stays) rest = old + 1;
+    }
+  }
+  for (std::size_t at = 0; at < needs.size(); ++at) {
+    // Frames that now come sooner are looked for sooner.
+    const Duration before = std::exchange(watches_[at].need, needs[at]).usual_arrival;
+    const Duration sooner = before - needs[at].usual_arrival;
+    Look& look = triggers_[at].look;
+    if (sooner > kQuickAnswer) look = {};
+    next_look_.bring_forward_to(look);
+  }
+}
+
+std::shared_ptr<FrameRepair::ProgressRing> FrameRepair::ring_for(const Need& need,
+                                                                 const std::vector<Watch>& others) const {
+  for (const std::vector<Watch>* watches : {&watches_, &others}) {
+    for (const Watch& watch : *watches) {
+      if (watch.need.frames.flow == need.frames.flow && watch.need.frames.delay == need.frames.delay)
+        return watch.progress;
+    }
+  }
+  // A worker's next frame may lie two rounds beyond the window.
+  const FrameWindow window = FrameWindow::around(rate_, {}, need.frames.delay + kLateWatch);
+  const FrameNumber frames = window.last - window.first + 2 * FrameNumber{workers_} + 2;
+  return std::make_shared<ProgressRing>(std::bit_ceil(static_cast<std::size_t>(frames)));
+}
+
+void FrameRepair::look_again(Id production) {
+  for (std::size_t at = 0; at < watches_.size(); ++at) {
+    Watch& watch = watches_[at];
+    if (production != Id{} && watch.need.frames.production != production) continue;
+    watch.first_open = 0;
+    watch.stands_by = false;
+    next_look_ = triggers_[at].look = {};
+  }
 }
 
 void FrameRepair::set_window(FrameWindow window) {
-  if (window.first < window_.first) std::ranges::fill(first_open_, 0);
-  window_ = window;
-  // A look while the thread is awake anyway finds whole frames, for which it then need not wake.
-  look_at_all();
-  progress_.erase(progress_.begin(), progress_.lower_bound({window.first, Id{}, 0ns}));
-  progress_.erase(progress_.lower_bound({window.last + 1, Id{}, 0ns}), progress_.end());
+  if (std::exchange(window_, window).first <= window.first) return;
+  for (const Watch& watch : watches_)
+    std::ranges::replace_if(
+        *watch.progress, [&](const Progress& each) { return each.frame > window.last; }, Progress{});
+  look_again();
 }
 
 void FrameRepair::set_lag(Duration lag) {
-  if (lag == 0ns && lag_ > 0ns) look_at_all();
-  lag_ = lag;
+  if (std::exchange(lag_, lag) == 0ns || lag > 0ns) return;
+  for (Trigger& trigger : triggers_) next_look_ = trigger.look = {};
 }
 
-FrameRepair::Effects FrameRepair::poll(ShowTime now) {
-  Effects effects;
-  const auto has_enough = [&](const auto& pressed) {
-    const FrameSlot* slot = merger_.find(pressed.first, pressed.second);
-    return slot != nullptr && !slot->closed && slot->assembly->has_enough();
-  };
-  if (now < next_look_ && std::ranges::none_of(pressed_, has_enough)) return effects;
-  // Which need a pressed frame is of is not kept.
-  if (!pressed_.empty()) look_at_all();
-  pressed_.clear();
-  next_look_ = now + longest_rest(rate_);
-  for (std::size_t i = 0; i < needs_.size(); ++i) {
-    // A small frame's time is only the latest for its look, which it shares with any that comes sooner.
-    if (looks_[i] <= now || needs_[i].usual_packets <= kFewPackets) looks_[i] = look_at(now, i, effects);
-    next_look_ = std::min(next_look_, looks_[i]);
+void FrameRepair::note_gain(Id flow, const FrameSlot& slot) {
+  const bool is_whole = slot.assembly->grain() != nullptr;
+  if (!is_whole && !(awaits_symbols_ && slot.assembly->has_enough())) return;
+  for (Trigger& trigger : triggers_) {
+    if (trigger.flow == flow && (is_whole || trigger.awaits_symbols)) next_look_ = trigger.look = {};
   }
-  next_look_ = std::max(next_look_, now + kRestForEachNeed * std::ssize(needs_) / workers_);
-  return effects;
 }
 
-void FrameRepair::look_at_all() {
-  looks_.assign(needs_.size(), {});
-  next_look_ = {};
+const FrameRepair::Effects& FrameRepair::poll(ShowTime now) {
+  effects_.fetches.clear();
+  effects_.resends.clear();
+  effects_.rebuilt.clear();
+  effects_.arrivals.clear();
+  if (now < next_look_.from) return effects_;
+  next_look_ = {now + longest_rest_};
+  awaits_symbols_ = false;
+  ShowTime rested = now;
+  for (std::size_t at = 0; at < triggers_.size(); ++at) {
+    Trigger& trigger = triggers_[at];
+    if (trigger.look.from <= now) {
+      look_at(now, watches_[at], trigger);
+      rested += kRestForEachNeed / workers_;
+    }
+    next_look_.bring_forward_to(trigger.look);
+    awaits_symbols_ |= trigger.awaits_symbols;
+  }
+  next_look_ = {std::max(next_look_.from, rested), std::max(next_look_.by, rested)};
+  return effects_;
 }
 
-ShowTime FrameRepair::look_at(ShowTime now, std::size_t index, Effects& effects) {
-  const Need& need = needs_[index];
-  FrameNumber& first = first_open_[index];
+void FrameRepair::look_at(ShowTime now, Watch& watch, Trigger& trigger) {
+  const Need& need = watch.need;
+  FrameNumber& first = watch.first_open;
   first = std::max(
       {first, need.frames.first, window_.first, rate_.frame_from(now - need.frames.delay - kLateWatch)});
-  ShowTime next = now + longest_rest(rate_);
+  trigger.awaits_symbols = false;
+  trigger.look = is_too_slow(need) ? Look{now + period_, now + longest_rest_} : kNoLook;
   for (FrameNumber frame = first; frame <= need.frames.last; ++frame) {
-    const ShowTime again = repair(now, need, frame, effects);
-    next = std::min(next, again);
-    if (frame == first && again == ShowTime::max()) ++first;
+    Look again = kNoLook;
+    bool is_on_its_way = false;
+    if (workers_ == 1 || worker_for_frame(need.placed_as, frame, workers_) == worker_) {
+      Progress& progress = (*watch.progress)[static_cast<std::size_t>(frame) & (watch.progress->size() - 1)];
+      if (progress.frame != frame) progress = {frame};
+      if (!progress.done) {
+        const FrameTimeline timeline(rate_, frame, need.frames.delay);
+        const ShowTime start = start_of_repair(need, frame, timeline);
+        again = repair(now, watch, trigger, progress, timeline, start);
+        is_on_its_way = start > now;
+      }
+    }
+    trigger.look.bring_forward_to(again);
+    if (frame == first && again.is_never()) ++first;
     // Of the frames that are still on their way, the first that is not whole sets the wake-up.
-    if (again != ShowTime::max() && start_of_repair(need, frame) > now) break;
+    if (is_on_its_way && !again.is_never()) break;
   }
-  return next;
 }
 
 /// A way is measured as too slow for a while after it has recovered. A later frame that comes in time shows
 /// that, and the frames that it has passed are not waited for.
-ShowTime FrameRepair::start_of_repair(const Need& need, FrameNumber frame) {
-  const bool has_recovered = need.usual_arrival > need.frames.delay &&
-                             frames_.has_any_begun(need.frames.flow, frame + 1, window_.last);
-  return FrameTimeline(rate_, frame, need.frames.delay)
-      .repair(has_recovered ? rate_.period() : need.usual_arrival);
+ShowTime FrameRepair::start_of_repair(const Need& need, FrameNumber frame, const FrameTimeline& timeline) {
+  const bool has_recovered =
+      is_too_slow(need) && frames_.has_any_begun(need.frames.flow, frame + 1, window_.last);
+  return timeline.repair(has_recovered ? period_ : need.usual_arrival);
 }
 
-ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, Effects& effects) {
+FrameRepair::Look FrameRepair::repair(ShowTime now, Watch& watch, Trigger& trigger, Progress& progress,
+                                      const FrameTimeline& timeline, ShowTime start) {
+  const Need& need = watch.need;
   const Id flow = need.frames.flow;
-  if (worker_for_frame(need.placed_as, frame, workers_) != worker_) return ShowTime::max();
-  Progress& progress = progress_[{frame, flow, need.frames.delay}];
-  if (progress.done) return ShowTime::max();
-  const FrameTimeline timeline(rate_, frame, need.frames.delay);
-  const ShowTime start = start_of_repair(need, frame);
+  const FrameNumber frame = progress.frame;
   progress.from_start = progress.from_start || now < timeline.repair(need.usual_arrival);
   FrameSlot* slot = merger_.find(flow, frame);
   const bool is_open = slot != nullptr && !slot->closed;
+  bool is_whole = is_open && slot->assembly->grain();
   const bool is_carried = need.frames.priority == Priority::kCarried;
   // A carried frame is merged however late, since the replica whose task it was may have died.
-  if (now > timeline.due() && !progress.from_start && !(is_carried && is_open)) return ShowTime::max();
+  if (now > timeline.due() && !progress.from_start && !(is_carried && is_open)) return kNoLook;
 
-  const bool is_work = now >= start && !(is_open && slot->grain());
-  if (const ShowTime wanted = is_work ? wanted_from(need, frame) : now; now < wanted) {
-    progress.was_put_off = true;
-    // Enough rows tell how late the frame was, without its being put together.
-    if (is_open && !slot->was_sent_again && slot->assembly->has_enough() &&
-        std::exchange(progress.from_start, false))
-      effects.arrivals.push_back(arrival_of(need, *slot, timeline.capture()));
-    // Until it is due, a cut may still make the receipt worthless.
-    return now > timeline.due() ? ShowTime::max() : std::min(wanted, now + longest_rest(rate_));
+  if (now >= start && !is_whole) {
+    const ShowTime wanted = wanted_from(need, frame);
+    watch.stands_by = now < wanted;
+    if (watch.stands_by) return put_off(now, need, progress, timeline, wanted);
   }
   if (slot == nullptr && now < timeline.due() && !progress.follows_a_sign)
     progress.follows_a_sign = frames_.has_any_begun(flow, frame - 1, frame - 1);
@@ -145,32 +199,58 @@ ShowTime FrameRepair::repair(ShowTime now, const Need& need, FrameNumber frame, 
   const ShowTime turn = has_had_its_turns ? ShowTime::max() : std::max(first_turn, progress.next_fetch);
   // With time in hand, more data may yet come, which is cheaper than decoding.
   const bool is_pressed = !is_carried && now >= timeline.repair(kMaxDelay) && now < timeline.due();
-  if ((now >= turn || is_pressed) && is_open && !slot->grain() && merger_.rebuild(*slot))
-    effects.rebuilt.emplace_back(flow, slot);
-  const bool is_whole = is_open && slot->grain();
+  if (is_open && !is_whole &&
+      (now >= turn || is_pressed || (progress.fetches > 0 && lacks_little(*slot->assembly)))) {
+    is_whole = merger_.rebuild(*slot);
+    if (is_whole) effects_.rebuilt.emplace_back(flow, slot);
+  }
   const bool is_given_up = !is_open && now > timeline.due();
   // It may yet come out of a queue, or be shown lost by the first frame after an outage.
-  if (is_given_up && !progress.was_put_off && now + longest_rest(rate_) < timeline.due() + kLateWatch) {
+  if (is_given_up && !progress.was_put_off && now + longest_rest_ < timeline.due() + kLateWatch) {
     if (!progress.found_lost && (slot != nullptr || progress.follows_a_sign) && is_overtaken(need, frame))
       progress.found_lost = now;
-    return now + rate_.period();
+    return {now + period_ / 2, now + period_};
   }
   if (is_whole || is_given_up) {
     progress.done = true;
     if (const auto arrival = progress.from_start ? report(need, frame, progress) : std::nullopt)
-      effects.arrivals.push_back(*arrival);
-    return ShowTime::max();
+      effects_.arrivals.push_back(*arrival);
+    return kNoLook;
   }
-  if (is_pressed) pressed_.emplace_back(flow, frame);
-  if (now < turn && progress.fetches == 0) return turn == start ? first_look(need, timeline, start) : turn;
+  trigger.awaits_symbols |= now >= first_turn;
+  if (now < turn && progress.fetches == 0)
+    return turn == start ? first_look(watch, timeline, start) : Look{turn};
   // The first frame after an outage shows that those before it are lost, and they have no time to lose.
   const bool awaits_later_frame = progress.fetches_since_overtaken == 0 && !has_had_its_turns;
-  if (now < turn && !awaits_later_frame) return turn;
-  if (now < turn && !is_overtaken(need, frame)) return std::min(turn, now + rate_.period() / 2);
+  if (now < turn && !awaits_later_frame) return {turn};
+  if (now < turn && !is_overtaken(need, frame)) return {std::min(turn, now + period_ / 2)};
   // What it lacks may be in its own socket. And an answer would wait there, as would the fetch at a neighbour
   // that is as busy: a frame that has no time for both is shed whole, which is what lets the others through.
-  if (lag_ > 0ns && (now - lag_ < turn || now + 2 * lag_ > timeline.last_fetch())) return now + kLagCheck;
-  return ask(now, need, merger_.nack(flow, frame), progress, effects);
+  if (lag_ > 0ns && (now - lag_ < turn || now + 2 * lag_ > timeline.last_fetch())) return {now + kLagCheck};
+  return {ask(now, need, merger_.nack(flow, frame), progress)};
+}
+
+/// A frame that has a receipt needs no other look, unless a cut makes that worthless.
+FrameRepair::Look FrameRepair::put_off(ShowTime now, const Need& need, Progress& progress,
+                                       const FrameTimeline& timeline, ShowTime wanted) {
+  progress.was_put_off = true;
+  // Enough rows tell how late the frame was, without its being put together.
+  const FrameSlot* slot = merger_.find(need.frames.flow, progress.frame);
+  if (slot != nullptr && !slot->closed && !slot->was_sent_again && slot->assembly->has_enough() &&
+      std::exchange(progress.from_start, false))
+    effects_.arrivals.push_back(arrival_of(need, *slot, timeline.capture()));
+  if (now > timeline.due() || wanted == ShowTime::max()) return kNoLook;
+  return {std::min(wanted, now + period_), wanted};
+}
+
+/// A standby will most likely only put the frame off, which is not worth a turn. Small frames that have slack
+/// to spare wait for each other, so that one turn serves several. Large ones would meet on the LAN.
+FrameRepair::Look FrameRepair::first_look(const Watch& watch, const FrameTimeline& timeline,
+                                          ShowTime start) const {
+  constexpr Duration kLongestWait = 10ms;
+  if (watch.stands_by) return {start, std::clamp(timeline.standby_fetches(), start, start + period_)};
+  if (watch.need.usual_packets > kFewPackets) return {start};
+  return {start, start + std::min((timeline.due() - start) / 8, kLongestWait)};
 }
 
 std::optional<Arrival> FrameRepair::report(const Need& need, FrameNumber frame, const Progress& progress) {
@@ -196,21 +276,19 @@ std::optional<Arrival> FrameRepair::report(const Need& need, FrameNumber frame, 
 
 /// A frame with no sign of itself or a later one is most likely late for the whole hub, and asking then only
 /// adds to the trouble. So such fetches may cost a share of what the frame would, and one more at the last.
-ShowTime FrameRepair::ask(ShowTime now, const Need& need, const Nack& nack, Progress& progress,
-                          Effects& effects) {
+ShowTime FrameRepair::ask(ShowTime now, const Need& need, const Nack& nack, Progress& progress) {
   const FrameTimeline timeline(rate_, nack.frame, need.frames.delay);
   const bool overtaken = is_overtaken(need, nack.frame);
   const bool is_worth_it = overtaken || !nack.held.empty() || progress.fetches < need.usual_packets / 2;
-  if (!is_worth_it && now < timeline.last_fetch())
-    return std::min(now + rate_.period(), timeline.last_fetch());
+  if (!is_worth_it && now < timeline.last_fetch()) return std::min(now + period_, timeline.last_fetch());
   if (!is_worth_it && progress.last_fetch >= timeline.last_fetch()) {
     // A patient thread would leave the answer unread while another, which makes the output, sends a marker.
     const ShowTime last_look = timeline.last_picture() - kHandOver;
-    return now < last_look ? std::min(now + kQuickAnswer, last_look) : now + rate_.period();
+    return now < last_look ? std::min(now + kQuickAnswer, last_look) : now + period_;
   }
 
   const Duration slack = timeline.due() - now;
-  effects.fetches.push_back(nack);
+  effects_.fetches.push_back(nack);
   progress.last_fetch = now;
   ++progress.fetches;
   progress.fetches_since_overtaken += overtaken ? 1 : 0;
@@ -222,7 +300,7 @@ ShowTime FrameRepair::ask(ShowTime now, const Need& need, const Nack& nack, Prog
   if (!progress.found_lost) progress.found_lost = now;
   if (slack <= need.round_trip) return progress.next_fetch;
   if (now >= progress.next_resend) {
-    effects.resends.push_back(nack);
+    effects_.resends.push_back(nack);
     progress.next_resend = now + resend_time(need);
   }
   progress.next_fetch = std::min(progress.next_fetch, progress.next_resend);

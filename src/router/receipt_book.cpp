@@ -22,7 +22,8 @@ void ReceiptBook::hear(ShowTime now, const Show& show, Id self, Id receiver,
       continue;
 
     auto& [salts, trusted_until, waits_until] = heard_[{receipt.flow, receiver}];
-    std::erase_if(salts, [&](const auto& entry) { return !window.contains(entry.first); });
+    salts.erase(salts.upper_bound(window.last), salts.end());
+    salts.erase(salts.begin(), salts.lower_bound(window.first));
     salts[receipt.frame] = receipt.salt;
     if (now < production.timeline(show.rate, receipt.frame).standby_sends(is_far))
       trusted_until = receipt.frame + show.rate.frames_in(kTrust);
@@ -32,19 +33,9 @@ void ReceiptBook::hear(ShowTime now, const Show& show, Id self, Id receiver,
   }
 }
 
-void ReceiptBook::set_hub_whole(bool is_whole) {
-  const std::scoped_lock lock(mutex_);
-  is_hub_whole_ = is_whole;
-}
-
-bool ReceiptBook::is_hub_whole() const {
-  const std::scoped_lock lock(mutex_);
-  return is_hub_whole_;
-}
-
 void ReceiptBook::forget_removed(const Show& show) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(heard_, [&](const auto& entry) { return !show.output_flows.contains(entry.first.first); });
+  erase_if(heard_, [&](const auto& entry) { return !show.output_flows.contains(entry.first.first); });
 }
 
 ShowTime ReceiptBook::when(const Copy& copy, ShowTime after_waiting) const {

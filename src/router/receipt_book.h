@@ -2,7 +2,8 @@
 // detect a failure (docs/media.md).
 #pragma once
 
-#include <map>
+#include <atomic>
+#include <boost/container/flat_map.hpp>
 #include <mutex>
 
 #include "media/receipt.h"
@@ -31,8 +32,8 @@ class ReceiptBook {
   /// `self` is this router.
   void hear(ShowTime now, const Show& show, Id self, Id receiver, const std::vector<Receipt>& receipts);
   /// While a router of its hub is down, no fault is left to spare, and nothing waits.
-  void set_hub_whole(bool is_whole);
-  bool is_hub_whole() const;
+  void set_hub_whole(bool is_whole) { is_hub_whole_ = is_whole; }
+  bool is_hub_whole() const { return is_hub_whole_; }
   void forget_removed(const Show& show);
 
   /// When to start on the copy: `after_waiting` if a receipt may yet come, ShowTime::max() if one has, and
@@ -41,14 +42,14 @@ class ReceiptBook {
 
  private:
   struct Heard {
-    std::map<FrameNumber, std::optional<std::uint32_t>> salts;
+    boost::container::flat_map<FrameNumber, std::optional<std::uint32_t>> salts;
     FrameNumber trusted_until = 0;
     ShowTime waits_until = ShowTime::max();  ///< For any frame, unless another receipt comes.
   };
 
   mutable std::mutex mutex_;
-  std::map<std::pair<Id, Id>, Heard> heard_;  ///< By flow and receiver.
-  bool is_hub_whole_ = true;
+  boost::unordered_flat_map<std::pair<Id, Id>, Heard> heard_;  ///< By flow and receiver.
+  std::atomic<bool> is_hub_whole_ = true;
 };
 
 }  // namespace framelock

@@ -52,7 +52,7 @@ Router::Router(NodeSetup setup, schedule::Store& store)
     : Node(std::move(setup)),
       workers_(*this, expected_bytes(show(), self()), shared_),
       productions_(*this, *this, store) {
-  shared_.plan.publish({shared_show()});
+  shared_.publish({shared_show()});
 }
 
 void Router::set_stills(Stills stills) {
@@ -205,10 +205,9 @@ bool Router::follow_schedule(MonoTime now) {
     next_asking_ = now;
     return true;
   }
-  if (now < next_survey_) {
-    shared_.plan.publish({last->show, last->hold, productions_.cut_lists(), last->routes, last->needs,
-                          last->workers, last->backlogs});
-  }
+  const auto holders = [](const auto& entry) -> const Holders& { return entry.second.holders; };
+  if (!std::ranges::equal(last->cut_lists, productions_.cut_lists(), {}, holders, holders)) return true;
+  if (now < next_survey_) shared_.publish_ticks(productions_.cut_lists());
   return false;
 }
 
@@ -260,7 +259,7 @@ void Router::make_plan(MonoTime now) {
   };
   const bool is_news = last->show != plan.show || last->routes.size() != plan.routes.size() ||
                        std::ranges::any_of(plan.needs, is_pressing);
-  shared_.plan.publish(std::move(plan));
+  shared_.publish(std::move(plan));
   if (is_news) workers_.wake();
 }
 

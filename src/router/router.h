@@ -33,7 +33,7 @@ class Router final : public Node, private CameraOutlook {
 
   void set_stills(Stills stills);
   std::shared_ptr<const Stills> stills() const override { return shared_.stills.get(); }
-  std::set<Id> sources_on_air() const { return framelock::sources_on_air(*shared_.plan.get()); }
+  std::set<Id> sources_on_air() const { return framelock::sources_on_air(*shared_.ticks.get()); }
 
  private:
   void on_show(MonoTime now) override;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "media/grain.h"
@@ -66,7 +67,7 @@ struct WholeFrame {
 struct RouterPlan {
   ShowPtr show;
   Duration hold{};                          ///< The longest delay for which this router may hold a frame.
-  std::map<Id, CutList> cut_lists;          ///< By production.
+  std::map<Id, CutList> cut_lists;          ///< By production. How far each reaches now is in Ticks.
   std::map<Id, std::vector<Route>> routes;  ///< For each output made here, one for each receiver.
   std::vector<Need> needs;
   WorkerPlacement workers;             ///< Of the outputs made here.
@@ -78,6 +79,25 @@ struct RouterPlan {
     return least;
   }
 };
+
+/// As in CutList.
+struct AirableFrames {
+  FrameNumber first = 0;
+  FrameNumber committed = -1;
+  FrameNumber leased = -1;
+
+  bool operator==(const AirableFrames&) const = default;
+};
+
+/// How far a plan's cuts have been decided. Most ticks change nothing else, and so copy no plan.
+struct Ticks {
+  std::shared_ptr<const RouterPlan> plan;
+  boost::container::flat_map<Id, AirableFrames> airable;  ///< By production.
+};
+
+/// A set of sources that may seem to hold more than it does, since several share each bit.
+using SourceBits = std::uint64_t;
+constexpr SourceBits bit_of(Id source) { return SourceBits{1} << static_cast<std::uint32_t>(source) % 64; }
 
 enum class SendResult : std::uint8_t {
   kPicture,
@@ -99,11 +119,25 @@ struct SendOutcome {
 };
 
 struct RouterShared {
+  void publish(RouterPlan fresh) {
+    plan.publish(std::move(fresh));
+    publish_ticks(plan.get()->cut_lists);
+  }
+  /// These differ from the plan's only in how far they reach.
+  void publish_ticks(const std::map<Id, CutList>& cut_lists) {
+    Ticks fresh{plan.get()};
+    fresh.airable.reserve(cut_lists.size());
+    for (const auto& [id, list] : cut_lists) fresh.airable[id] = {list.first, list.committed, list.leased};
+    ticks.publish(std::move(fresh));
+  }
+
   Latest<RouterPlan> plan;
+  Latest<Ticks> ticks;
   FrameCache frames;
   ReceiptBook receipts;
   Latest<Stills> stills;
-  std::atomic<FrameCache::Workers> awaited_has_come = 0;
+  /// For each worker, the sources of which a frame has come that it was waiting for.
+  std::array<std::atomic<SourceBits>, kMaxWorkers> have_come{};
   std::atomic<bool> is_lan_crowded = false;  ///< As in LanWatch.
   std::atomic<Duration> lan_wait{};          ///< Zero unless it is crowded.
   Mailbox<Nack> resends;                     ///< For the control thread to send to venues.

@@ -28,14 +28,19 @@ RouterWorker::RouterWorker(Node& node, int index, WorkerCommons& commons, Router
   };
 }
 
-Duration RouterWorker::longest_holdoff() const {
+Duration RouterWorker::holdoff_for(const RouterPlan& plan) const {
   const Duration usual = MediaWorker::longest_holdoff();
-  if (!plan_ || plan_->needs.empty()) return usual;
+  if (plan.needs.empty()) return usual;
   // A frame's packets wait once at the neighbour that they come to, and once here.
-  const Duration slack = plan_->least_slack();
+  const Duration slack = plan.least_slack();
   if (slack < 2 * usual + FrameTimeline::kRouterHandling) return kHurriedHoldoff;
   // A warm cut has only the lead, in which a wake, a fetch and its answer may each wait.
   return std::clamp(FrameTimeline::spare_for_reading(kit_.rate, slack), usual, schedule::kLeastLead / 5);
+}
+
+void RouterWorker::on_relock() {
+  outputs_.restart();
+  window_ends_ = {};
 }
 
 void RouterWorker::resend(Id receiver, Nack nack) {
@@ -49,9 +54,16 @@ void RouterWorker::allow(Id receiver, const Allowance& allowance) {
 }
 
 void RouterWorker::refresh(MonoTime now) {
-  if (!shared_.plan.is_newest(plan_)) follow(shared_.plan.get());
+  if (!shared_.ticks.is_newest(ticks_)) {
+    ticks_ = shared_.ticks.get();
+    if (plan_ != ticks_->plan) follow(ticks_->plan);
+    outputs_.follow(*ticks_);
+  }
   const ShowTime time = kit_.timebase.show(now);
+  if (time < window_ends_) return;
   const FrameWindow window = FrameWindow::around(kit_.rate, time, plan_->hold + kLateWatch);
+  window_ends_ = std::min(kit_.rate.capture(window.first) + plan_->hold + kLateWatch,
+                          kit_.rate.capture(window.last + 1) - FrameWindow::kAhead);
   if (std::exchange(window_, window).first == window.first) return;
 
   repair_.set_window(window);
@@ -68,18 +80,26 @@ void RouterWorker::refresh(MonoTime now) {
 }
 
 void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
-  if (!plan_ || plan_->show != plan->show) kit_.decryptor.set_show(*plan->show);
-  plan_ = std::move(plan);
-  kit_.show = plan_->show;
-  kit_.observer->on_show(plan_->show);
-  std::vector<Id> outputs;
-  for (const auto& entry : plan_->routes) {
-    if (plan_->workers.at(entry.first) == kit_.index)
-      std::ranges::copy(plan_->show->outputs.at(entry.first).flows(), std::back_inserter(outputs));
+  const auto last = std::exchange(plan_, std::move(plan));
+  const bool is_new_show = !last || last->show != plan_->show;
+  if (is_new_show) {
+    kit_.decryptor.set_show(*plan_->show);
+    kit_.show = plan_->show;
+    kit_.observer->on_show(plan_->show);
   }
-  outputs_.assign(outputs);
-  repair_.follow(plan_->needs);
+  window_ends_ = {};
+  holdoff_ = holdoff_for(*plan_);
   gatherer_.follow(*plan_->show, plan_->backlogs);
+  repair_.follow(plan_->needs);
+  // A cut makes receipts worthless, and a new receiver has given none.
+  const auto are_alike = [](const auto& one, const auto& other) {
+    return one.first == other.first && have_same_receivers(one.second, other.second);
+  };
+  if (is_new_show || !std::ranges::equal(last->routes, plan_->routes, are_alike)) return repair_.look_again();
+  for (const auto& [production, cut_list] : plan_->cut_lists) {
+    const CutList* before = lookup(last->cut_lists, production);
+    if (before == nullptr || before->outputs != cut_list.outputs) repair_.look_again(production);
+  }
 }
 
 void RouterWorker::on_run(MonoTime now, const PacketRun& run) {
@@ -108,7 +128,6 @@ void RouterWorker::on_run(MonoTime now, const PacketRun& run) {
   const Duration transit =
       std::max(0, static_cast<std::int32_t>(stamp_us(reached_hub) - header.sent_us)) * 1us;
   if (is_relayed) {
-    slot->has_relayed = true;
     reached_hub -= transit;
   } else {
     if (run.path != kLan) slot->transit = std::max(slot->transit, transit);
@@ -118,6 +137,7 @@ void RouterWorker::on_run(MonoTime now, const PacketRun& run) {
         static_cast<std::int32_t>(header.sent_us - slot->first_sent_us) * 1us > kLongestSending;
   }
   slot->reached_hub = std::max(slot->reached_hub, reached_hub);
+  repair_.note_gain(flow->id, *slot);
   if (slot->grain()) publish(flow->id, *slot);
 }
 
@@ -141,9 +161,10 @@ void RouterWorker::on_keepalive(MonoTime now, const Packet& packet, const Addres
 void RouterWorker::publish(Id flow, const FrameSlot& slot) {
   kit_.observer->on_merged(flow, slot.frame);
   const FrameCache::Workers waiting = shared_.frames.put(flow, slot.frame, slot.grain());
-  shared_.awaited_has_come |= waiting;
   for (int worker = 0; waiting >> worker != 0; ++worker) {
-    if ((waiting >> worker & 1) != 0 && worker != kit_.index) kit_.host.port(worker + 1).wake();
+    if ((waiting >> worker & 1) == 0) continue;
+    const bool was_told = shared_.have_come[worker].fetch_or(bit_of(flow)) != 0;
+    if (worker != kit_.index && !was_told) kit_.host.port(worker + 1).wake();
   }
 }
 
@@ -181,22 +202,28 @@ bool RouterWorker::only_stands_by(const Need& need) const {
 
 MonoTime RouterWorker::on_poll(MonoTime now) {
   measure_lag(now);
-  const FrameCache::Workers self = 1U << kit_.index;
-  if ((shared_.awaited_has_come.fetch_and(~self) & self) != 0) outputs_.look_again();
+  std::atomic<SourceBits>& have_come = shared_.have_come[kit_.index];
+  if (have_come != 0) outputs_.note_come(have_come.exchange(0));
+  if (const bool is_whole = shared_.receipts.is_hub_whole();
+      std::exchange(is_hub_whole_, is_whole) != is_whole) {
+    outputs_.look_again();
+    repair_.look_again();
+  }
   for (const auto& [receiver, allowance] : allowances_.take()) outputs_.allow(now, receiver, allowance);
-  for (const auto& [receiver, nack] : resends_.take()) outputs_.resend(now, *plan_, receiver, nack);
+  for (const auto& [receiver, nack] : resends_.take()) outputs_.resend(now, receiver, nack);
   // Outputs go first, while `now` is fresh.
-  MonoTime wake = std::min(outputs_.poll(now, *plan_), relay_.poll(now));
+  MonoTime wake = outputs_.poll(now);
+  wake = std::min(wake, relay_.poll(now));
 
   const ShowTime time = kit_.timebase.show(now);
-  auto [fetches, resends, rebuilt, arrivals] = repair_.poll(time);
-  relay_.fetch(time, *plan_->show, fetches);
+  const auto& [fetches, resends, rebuilt, arrivals] = repair_.poll(time);
+  if (!fetches.empty()) relay_.fetch(time, *plan_->show, fetches);
   for (const auto& [flow, slot] : rebuilt) publish(flow, *slot);
   for (const Arrival& arrival : arrivals) shared_.arrivals.post(arrival);
-  for (Nack& nack : resends) shared_.resends.post(std::move(nack));
+  for (const Nack& nack : resends) shared_.resends.post(nack);
   if (!resends.empty()) kit_.host.port(kControlThread).wake();
   wake = std::min(wake, gather_backlogs(time));
-  return (shared_.awaited_has_come & self) != 0 ? now : std::min(wake, kit_.timebase.mono(repair_.wake()));
+  return have_come != 0 ? now : std::min(wake, kit_.timebase.mono(repair_.wake()));
 }
 
 }  // namespace framelock

@@ -19,16 +19,17 @@ class RouterWorker final : public MediaWorker {
   /// It has set a limit for an output. Any thread may call it.
   void allow(Id receiver, const Allowance& allowance);
 
-  Duration longest_holdoff() const override;
+  Duration longest_holdoff() const override { return holdoff_; }
 
  private:
   void refresh(MonoTime now) override;
-  void on_relock() override { outputs_.restart(); }
+  void on_relock() override;
   void on_run(MonoTime now, const PacketRun& run) override;
   void on_keepalive(MonoTime now, const Packet& packet, const Address& from) override;
   MonoTime on_poll(MonoTime now) override;
 
   void follow(std::shared_ptr<const RouterPlan> plan);
+  Duration holdoff_for(const RouterPlan& plan) const;
   MonoTime gather_backlogs(ShowTime now);
   void measure_lag(MonoTime now);
   bool only_stands_by(const Need& need) const;
@@ -38,8 +39,12 @@ class RouterWorker final : public MediaWorker {
   RouterShared& shared_;
   Mailbox<std::pair<Id, Nack>> resends_;
   Mailbox<std::pair<Id, Allowance>> allowances_;
+  std::shared_ptr<const Ticks> ticks_;
   std::shared_ptr<const RouterPlan> plan_;
+  Duration holdoff_ = MediaWorker::longest_holdoff();
+  bool is_hub_whole_ = true;
   FrameWindow window_;
+  ShowTime window_ends_;  ///< It stays the same until then.
   FrameNumber oldest_due_ = 0;
   MonoTime newest_read_;  ///< The latest arrival among the packets of this turn.
   MonoTime oldest_read_ = kNever;

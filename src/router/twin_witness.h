@@ -1,9 +1,9 @@
 // Remembers what a replica has sent of one flow, so that it can give twin receivers its word.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <optional>
-#include <set>
 
 #include "media/replica_word.h"
 #include "wire/id.h"
@@ -43,9 +43,9 @@ class TwinWitness {
 
   FrameNumber unknown_ = 0;
   FrameNumber last_picture_ = 0;  ///< Of those that have left `pictures_`.
-  std::map<FrameNumber, Picture> pictures_;
-  std::set<FrameNumber> spared_;
-  std::map<Id, FrameNumber> last_sent_;
+  boost::container::flat_map<FrameNumber, Picture> pictures_;
+  boost::container::flat_set<FrameNumber> spared_;
+  boost::container::flat_map<Id, FrameNumber> last_sent_;
 };
 
 }  // namespace framelock

@@ -33,6 +33,7 @@ class Repairing : public testing::Test {
     encryptor.batch(kLan, {}).for_each_packet(
         [&](Bytes bytes) { merger.take({}, PacketRun(*Packet::parse(bytes)), kWindow); });
     frames.begin(kCamera, frame);
+    repair.note_gain(kCamera, *merger.find(kCamera, frame));
   }
 
   /// Notes when it asks for frame 0.
@@ -98,8 +99,42 @@ TEST_F(Repairing, SmallFramesThatAreExpectedCloseTogetherShareALook) {
 TEST_F(Repairing, ASmallFrameWithLittleSlackHardlyWaits) {
   repair.follow({need(116ms, 4)});
   arrive(0, 2);
-  run_to(103ms);
-  EXPECT_EQ(fetches, std::vector<Duration>{102ms});
+  repair.poll(ShowTime(90ms));
+  EXPECT_EQ(repair.wake(), ShowTime(102ms));
+  EXPECT_THAT(repair.poll(repair.wake()).fetches, SizeIs(1));
+}
+
+TEST_F(Repairing, ASmallFrameIsAskedForInATurnThatComesAnyway) {
+  repair.follow({need(200ms, 4)});
+  arrive(0, 2);
+  repair.poll(ShowTime(90ms));
+  EXPECT_THAT(repair.poll(ShowTime(101ms)).fetches, SizeIs(1));
+}
+
+TEST_F(Repairing, AFrameThatComesWholeTakesItsWakeUpAway) {
+  repair.follow({need(200ms)});
+  repair.poll(ShowTime(80ms));
+  EXPECT_EQ(repair.wake(), ShowTime(100ms));
+  arrive(0, 4);
+  EXPECT_THAT(repair.poll(ShowTime(90ms)).arrivals, SizeIs(1));
+  EXPECT_EQ(repair.wake(), ShowTime(120ms));
+}
+
+TEST_F(Repairing, AFrameWithAReceiptIsLookedAtOnceUntilACutVoidsThat) {
+  int looks = 0;
+  ShowTime wanted = ShowTime::max();
+  repair.wanted_from = [&](const Need& /*need*/, FrameNumber frame) {
+    looks += frame == 0 ? 1 : 0;
+    return wanted;
+  };
+  repair.follow({need(200ms)});
+  arrive(0, 2);
+  run_to(170ms);
+  EXPECT_EQ(looks, 1);
+  wanted = ShowTime(155ms);
+  repair.look_again();
+  run_to(171ms);
+  EXPECT_EQ(fetches, std::vector<Duration>{170ms});
 }
 
 TEST_F(Repairing, AskingForAFrameWithNoSignCostsNoMoreThanAShareOfIt) {
