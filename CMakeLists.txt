@@ -7,6 +7,10 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 # g++ 12 gives false -Wrestrict warnings when it optimises.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# Every x86 processor with AES instructions can count bits, which is otherwise a call into libgcc.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_compile_options(-mpopcnt)
+endif()
 
 set(FRAMELOCK_UNTESTED_FOLDERS "" CACHE STRING "The folders of tests/ that this build leaves out")
 string(REGEX MATCH "-fsanitize" instrumented "${CMAKE_CXX_FLAGS}")

@@ -13,8 +13,19 @@ namespace {
 constexpr std::int64_t kNsPerSecond = 1'000'000'000;
 constexpr int kMaxPerSecond = 240;
 
-std::int64_t floor_divide(__int128_t dividend, __int128_t divisor) {
-  return static_cast<std::int64_t>(dividend / divisor - (dividend % divisor < 0 ? 1 : 0));
+struct Division {
+  std::int64_t whole = 0;
+  std::int64_t rest = 0;  ///< Never negative.
+};
+
+Division floor_divide(std::int64_t dividend, std::int64_t divisor) {
+  const Division toward_zero{dividend / divisor, dividend % divisor};
+  return toward_zero.rest < 0 ? Division{toward_zero.whole - 1, toward_zero.rest + divisor} : toward_zero;
+}
+
+/// It wraps round, since a frame's number may come from a packet that has yet to be checked.
+std::int64_t multiply_add(std::uint64_t one, std::uint64_t other, std::uint64_t more = 0) {
+  return static_cast<std::int64_t>(one * other + more);
 }
 
 std::optional<std::int64_t> parse_term(std::string_view text) {
@@ -65,12 +76,13 @@ std::string Rate::to_string() const {
 }
 
 ShowTime Rate::capture(FrameNumber frame) const {
-  return ShowTime(Duration(-floor_divide(-__int128_t{frame} * seconds * kNsPerSecond, frames)));
+  const auto [second, rest] = floor_divide(multiply_add(frame, seconds), frames);
+  return ShowTime(Duration(multiply_add(second, kNsPerSecond, (rest * kNsPerSecond + frames - 1) / frames)));
 }
 
 FrameNumber Rate::frame_at(ShowTime time) const {
-  return floor_divide(__int128_t{time.time_since_epoch().count()} * frames,
-                      __int128_t{seconds} * kNsPerSecond);
+  const auto [second, rest] = floor_divide(time.time_since_epoch().count(), kNsPerSecond);
+  return floor_divide(second * frames + rest * frames / kNsPerSecond, seconds).whole;
 }
 
 std::chrono::seconds tai_ahead_of_utc() {
