@@ -87,7 +87,8 @@ class Mesh {
   void accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTime sent, const Probe& probe);
 
   // mesh_send.cpp
-  Buffer encrypt(Peer& peer, const Contents& contents);
+  /// The packet lasts until the next call.
+  Bytes encrypt(Peer& peer, const Contents& contents);
   void transmit(Path path, const Address& to, Bytes packet);
   /// When to send a probe that is due then.
   MonoTime beat_for(MonoTime due, Path path, Pace pace) const;
@@ -123,6 +124,8 @@ class Mesh {
   MonoTime poll_at_ = kNever;
   std::uint64_t messages_ = 0;
   std::minstd_rand dice_;
+  Buffer last_sent_;
+  Buffer last_opened_;
   LinkCounters counters_;
 };
 

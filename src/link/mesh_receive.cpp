@@ -46,15 +46,17 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
     }
     return;
   }
-  const SessionCipher cipher =
-      run != nullptr ? run->cipher : *keyring_.cipher(peer->key, header->sender, self_, header->session);
-  const auto plain = open_packet(cipher, *header, packet);
+  const auto new_cipher =
+      run == nullptr ? keyring_.cipher(peer->key, header->sender, self_, header->session) : std::nullopt;
+  auto plain =
+      open_packet(run != nullptr ? run->cipher : *new_cipher, *header, packet, std::move(last_opened_));
   if (!plain) {
     ++counters_.forged;
     peer->forged_at = now;
     return;
   }
   auto contents = read_contents(*plain);
+  last_opened_ = *std::move(plain);
   if (!contents || !on_its_path(*contents, path)) {
     ++counters_.malformed;
     return;
@@ -70,7 +72,7 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
     return;
   }
   if (run == nullptr) {
-    run = &peer->add_run(now, stamp, cipher);
+    run = &peer->add_run(now, stamp, *new_cipher);
     poll_soon(now, *peer);
   }
   run->window.mark(header->counter);

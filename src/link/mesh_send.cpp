@@ -19,8 +19,9 @@ constexpr Duration kSlowestHellos = 500ms;
 
 }  // namespace
 
-Buffer Mesh::encrypt(Peer& peer, const Contents& contents) {
-  return encrypt_packet(*peer.cipher, {self_, session_, ++peer.counter}, contents);
+Bytes Mesh::encrypt(Peer& peer, const Contents& contents) {
+  return last_sent_ =
+             encrypt_packet(*peer.cipher, {self_, session_, ++peer.counter}, contents, std::move(last_sent_));
 }
 
 void Mesh::transmit(Path path, const Address& to, Bytes packet) {
@@ -231,7 +232,7 @@ void Mesh::send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragme
 }
 
 void Mesh::send_to_run(Peer& peer, const PeerRun& run, PathSet paths, const Contents& contents) {
-  const Buffer packet = encrypt(peer, contents);
+  const Bytes packet = encrypt(peer, contents);
   for (const Path path : peer.paths) {
     if (paths[path]) transmit(path, peer.address(run, path), packet);
   }

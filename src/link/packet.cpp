@@ -58,15 +58,18 @@ bool earns_version_notice(const ControlHeader& header, Bytes packet) {
   return header.session != 0 && packet.size() >= kVersionNoticeBytes;
 }
 
-Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents) {
-  Buffer plain;
-  plain.reserve(256);
+Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents,
+                      Buffer spare) {
+  thread_local Buffer plain;
+  plain.clear();
   packed::write(plain, contents);
-  return seal_packet(cipher, kWireVersion, header, plain);
+  return seal_packet(cipher, kWireVersion, header, plain, std::move(spare));
 }
 
-Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain) {
-  Buffer packet(kControlHeaderBytes + plain.size() + kTagBytes);
+Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain,
+                   Buffer spare) {
+  Buffer packet = std::move(spare);
+  packet.resize(kControlHeaderBytes + plain.size() + kTagBytes);
   packet[0] = mark;
   boost::endian::store_little_u32(&packet[kSenderAt], static_cast<std::uint32_t>(header.sender));
   boost::endian::store_little_u64(&packet[kSessionAt], header.session);
@@ -76,8 +79,10 @@ Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const Control
   return packet;
 }
 
-std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet) {
-  Buffer plain(packet.size() - kControlHeaderBytes - kTagBytes);
+std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet,
+                                  Buffer spare) {
+  Buffer plain = std::move(spare);
+  plain.resize(packet.size() - kControlHeaderBytes - kTagBytes);
   if (!cipher.decrypt(header.counter, packet.first(kControlHeaderBytes), packet.subspan(kControlHeaderBytes),
                       plain.data())) {
     return std::nullopt;

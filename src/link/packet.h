@@ -113,11 +113,17 @@ Buffer version_notice(Id sender);
 /// Whether a packet of another version may be answered. A notice is not, and no answer is the longer packet.
 bool earns_version_notice(const ControlHeader& header, Bytes packet);
 
+// These write over `spare`, whose memory saves an allocation.
+
 /// `mark` is its first byte.
-Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain);
-Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents);
+Buffer seal_packet(const SessionCipher& cipher, std::uint8_t mark, const ControlHeader& header, Bytes plain,
+                   Buffer spare = {});
+Buffer encrypt_packet(const SessionCipher& cipher, const ControlHeader& header, const Contents& contents,
+                      Buffer spare = {});
 /// Returns the encoded contents, or nothing if the packet is not authentic.
-std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet);
+std::optional<Buffer> open_packet(const SessionCipher& cipher, const ControlHeader& header, Bytes packet,
+                                  Buffer spare = {});
+
 /// Empty unless the contents are well formed, and every value is safe to do arithmetic on.
 std::optional<Contents> read_contents(Bytes plain);
 

@@ -91,13 +91,15 @@ void PathWatch::count(std::uint64_t sequence) {
 
 void PathWatch::measure(Duration round_trip) {
   round_trips_.at(round_trips_seen_++ % kRoundTrips) = std::max(round_trip, Duration{});
-  auto copy = round_trips_;
-  const auto recent = std::span(copy).first(std::min(round_trips_seen_, kRoundTrips));
-  const auto slow = recent.begin() + static_cast<std::ptrdiff_t>(recent.size() * 9 / 10);
-  std::ranges::nth_element(recent, slow);
+  const auto recent = std::span(round_trips_).first(std::min(round_trips_seen_, kRoundTrips));
+  std::array<Duration, kRoundTrips / 10 + 1> slowest{};
+  for (Duration each : recent) {
+    for (Duration& held : slowest) each = std::min(each, std::exchange(held, std::max(held, each)));
+  }
+  const Duration slow = slowest.at((recent.size() - 1) / 10);  // Nine in ten are no slower.
   const Duration quickest = std::ranges::min(recent);
   delay_ = quickest / 2;
-  jitter_ = *slow - quickest;  // Not halved, since all of it may be on one way.
+  jitter_ = slow - quickest;  // Not halved, since all of it may be on one way.
 }
 
 bool PathWatch::in_doubt(MonoTime now) const { return now >= doubt_at_ && now < doubt_at_ + kDoubtLasts; }

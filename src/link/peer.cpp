@@ -83,9 +83,10 @@ PathSet Peer::choose_paths(MonoTime now, std::span<const Outgoing> messages) {
   const Haste haste = std::ranges::min_element(messages, {}, &Outgoing::haste)->haste;
   if (haste == Haste::kUrgent || paths.size() == 1 || !is_sound(now)) return PathSet().set();
   if (haste == Haste::kPrompt) {
-    std::vector<Path> quickest = paths;
-    std::ranges::sort(quickest, {}, [&](Path path) { return runs[0].ways[path].watch.health(now).way(); });
-    return PathSet().set(quickest[0]).set(quickest[1]);
+    boost::container::static_vector<std::pair<Duration, Path>, kMaxPaths> ways;
+    for (const Path path : paths) ways.emplace_back(runs[0].ways[path].watch.health(now).way(), path);
+    std::ranges::sort(ways);
+    return PathSet().set(ways[0].second).set(ways[1].second);
   }
   // The rarest topic has its turn, or it might always fall on the same path of a commoner one.
   std::size_t turn = std::numeric_limits<std::size_t>::max();

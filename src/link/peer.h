@@ -5,6 +5,8 @@
 #include <deque>
 #include <system_error>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/static_vector.hpp>
 #include "link/path_watch.h"
 #include "link/reassembly.h"
 #include "link/replay_window.h"
@@ -80,7 +82,7 @@ struct Peer {
 
   const NodeConfig* config = nullptr;  ///< Null once it has left the show.
   KeyId key{};
-  std::vector<Path> paths;
+  boost::container::static_vector<Path, kMaxPaths> paths;
   Duration usual_delay{};
 
   std::optional<SessionCipher> cipher;  ///< For packets to it.
@@ -97,8 +99,9 @@ struct Peer {
   MonoTime wanted_since;
   MonoTime forgotten_heard_at;  ///< When the last of the runs that have been forgotten was heard.
 
-  std::size_t timer = 0;                          ///< Its place among the mesh's.
-  std::map<Topic, std::size_t> routine_messages;  ///< Counted apart, so that each topic takes every path.
+  std::size_t timer = 0;  ///< Its place among the mesh's.
+  /// Counted apart, so that each topic takes every path.
+  boost::container::flat_map<Topic, std::size_t> routine_messages;
   MonoTime hello_at = MonoTime::min();
   std::array<Stamp, kMaxPaths + 1> challenged{};  ///< Which run was last challenged on each path, and when.
   std::vector<Outgoing> outbox;                   ///< The short messages of this turn.

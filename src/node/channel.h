@@ -22,7 +22,9 @@ class Mailbox {
     if (!has_items_) return {};
     const std::scoped_lock lock(mutex_);
     has_items_ = false;
-    return std::exchange(items_, {});
+    std::vector<T> next;
+    next.reserve(items_.size());
+    return std::exchange(items_, std::move(next));
   }
 
  private:

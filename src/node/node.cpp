@@ -36,6 +36,7 @@ struct Node::Parts final : Mesh::Owner {
     mesh.set_show(show);
     clock.set_show(show);
     setup.show = show;
+    config = &show->nodes.at(setup.self);
   }
 
   /// A packet may have arrived before the last poll, but the role's time never goes back.
@@ -156,6 +157,7 @@ struct Node::Parts final : Mesh::Owner {
 
   Node& node;
   NodeSetup setup;
+  const NodeConfig* config = nullptr;  ///< Its own, in that show.
   Mesh mesh;
   Clock clock;
   TimeNote time_note;
@@ -250,7 +252,7 @@ const Keyring& Node::keyring() const { return parts_->setup.keyring; }
 const PublicKey& Node::show_key() const { return parts_->versions.show_key; }
 const Show& Node::show() const { return *parts_->setup.show; }
 const ShowPtr& Node::shared_show() const { return parts_->setup.show; }
-const NodeConfig& Node::self() const { return show().nodes.at(parts_->setup.self); }
+const NodeConfig& Node::self() const { return *parts_->config; }
 const Timebase& Node::timebase() const { return parts_->clock.timebase(); }
 void Node::confirm_time() { parts_->clock.confirm(); }
 bool Node::is_time_confirmed() const { return parts_->clock.is_confirmed(); }

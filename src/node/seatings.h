@@ -61,7 +61,7 @@ class Seatings {
   SeatingTable table_;
   std::uint32_t digest_;
   bool have_moved_ = false;
-  std::map<Id, Source> sources_;
+  boost::unordered_flat_map<Id, Source> sources_;
   std::set<Id> to_ask_;
 };
 

@@ -9,7 +9,7 @@ namespace {
 
 template <class T>
 void fold(std::uint64_t& hash, const T& value) {
-  const Buffer bytes = encode(value);
+  const Bytes bytes = encode_briefly(value);
   hash = XXH64(bytes.data(), bytes.size(), hash);
 }
 

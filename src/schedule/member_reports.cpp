@@ -1,6 +1,8 @@
 // Whom a member reports to, when, and how much it says.
 #include <set>
 
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include "schedule/member.h"
 #include "wire/codec.h"
 
@@ -26,7 +28,7 @@ bool is_news(const Standing& standing, const Standing& told, FrameNumber changed
 }  // namespace
 
 void Member::send_reports(MonoTime now, const Conditions& conditions, Effects& effects) {
-  std::set<Id> routers;
+  boost::container::small_flat_set<Id, 2 * std::size_t{kMembers}> routers;
   for (const Caller* caller : callers_.current()) {
     routers.insert(caller->node);
     if (!joined() && caller->seats)

@@ -122,10 +122,12 @@ T zero() {
 class Writer {
  public:
   template <class T>
-  Buffer write(const T& value) && {
+  Bytes write(const T& value) {
+    out_.clear();
+    if (out_.capacity() > kMostKeptBytes) out_.shrink_to_fit();
     protozero::pbf_writer message(out_);
     write_message(message, value);
-    return {out_.begin(), out_.end()};
+    return {reinterpret_cast<const std::uint8_t*>(out_.data()), out_.size()};
   }
 
  private:
@@ -181,8 +183,14 @@ class Writer {
     write_message(nested, value);
   }
 
+  static constexpr std::size_t kMostKeptBytes = 64 << 10;
   std::string out_;
 };
+
+inline Writer& writer_of_thread() {
+  thread_local Writer writer;
+  return writer;
+}
 
 /// Throws a protozero::exception at the first bad byte.
 class Reader {
@@ -276,9 +284,16 @@ class Reader {
 
 }  // namespace codec
 
+/// Allocates nothing. The bytes last until this thread next encodes.
+template <class T>
+Bytes encode_briefly(const T& value) {
+  return codec::writer_of_thread().write(value);
+}
+
 template <class T>
 Buffer encode(const T& value) {
-  return codec::Writer().write(value);
+  const Bytes bytes = encode_briefly(value);
+  return {bytes.begin(), bytes.end()};
 }
 
 /// Empty unless `bytes` is a well-formed T. Whether the values make sense is the caller's question. So is

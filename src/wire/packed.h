@@ -60,7 +60,9 @@ void write(Buffer& out, const T& value) {
     write(out, value.size());
     for (const auto& item : value) write(out, item);
   } else if constexpr (Tagged<T>) {
-    write(out, encode(value));
+    const Bytes message = encode_briefly(value);
+    write(out, message.size());
+    out.insert(out.end(), message.begin(), message.end());
   } else {
     boost::pfr::for_each_field(value, [&](const auto& field) { write(out, field); });
   }
