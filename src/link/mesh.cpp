@@ -37,14 +37,14 @@ void Mesh::compare_versions(MonoTime now, Peer& peer) const {
   const VersionsTold theirs = run != nullptr ? run->versions.value_or(versions_) : versions_;
   const bool differs = theirs.in_use != versions_.in_use || theirs.file != versions_.file;
   peer.differs_since = differs ? std::min(peer.differs_since, now) : kNever;
-  peer.health_at = kNever;
+  peer.forget_health();
 }
 
 void Mesh::describe(Peer& peer, const NodeConfig* config) {
   const NodeConfig& self = show_->nodes.at(self_);
   peer.config = nullptr;
   peer.kept_idle = false;
-  peer.health_at = kNever;
+  peer.forget_health();
   if (config == nullptr) return;
   const auto key = key_between(self, *config);
   if (!key) return;
@@ -96,6 +96,7 @@ void Mesh::want(MonoTime now, Peer& peer, Change change) {
   peer.hello_at = now;
   poll_soon(now, peer);
   if (after != kActivePace) return;
+  peer.forget_health();
   for (PeerRun& run : peer.runs) {
     for (const Path path : peer.paths) run.ways[path].watch.hurry(now);
   }
@@ -148,8 +149,9 @@ const LinkHealth& Mesh::health(MonoTime now, Id id) {
   static constexpr LinkHealth kNoLink;
   Peer* peer = find(id);
   if (peer == nullptr) return kNoLink;
-  if (std::exchange(peer->health_at, now) != now) {
+  if (now >= peer->health_until) {
     peer->health = peer->measure(now);
+    peer->health_until = peer->measure_lasts(now);
     if (const auto told = peer->health.up ? peer->main_run(now)->versions : std::nullopt) {
       peer->health.versions = *told;
       peer->health.has_other_show = told->file != versions_.file;

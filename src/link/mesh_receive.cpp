@@ -42,7 +42,7 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
     if (address.is_set() && address != from && from == peer->listed_address(path) &&
         open_packet(run->cipher, *header, packet)) {
       address = from;
-      peer->health_at = kNever;
+      peer->forget_health();
     }
     return;
   }
@@ -115,13 +115,14 @@ void Mesh::challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp) {
 
 void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents) {
   ++counters_.packets_accepted;
-  peer.health_at = kNever;
+  if (peer.runs.size() > 1 || !std::holds_alternative<Fragments>(contents.body)) peer.forget_health();
   run.heard_at = arrival.now;
   run.stamp.time = std::max(run.stamp.time, contents.sent);
   PeerRun::Way& way = run.ways[arrival.path];
   if (way.address != arrival.from &&
       (!way.address.is_set() || arrival.from == peer.listed_address(arrival.path))) {
     way.address = arrival.from;
+    peer.forget_health();
     poll_soon(arrival.now, peer);
   }
 

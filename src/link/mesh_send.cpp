@@ -99,7 +99,7 @@ void Mesh::note_failed_send(MonoTime now, Path path, const Address& to, std::err
   for (auto& [id, peer] : peers_) {
     if (peer.config == nullptr || !peer.is_at(now, path, to)) continue;
     peer.failed_sends.at(path) = {now, error};
-    peer.health_at = kNever;
+    peer.forget_health();
   }
 }
 

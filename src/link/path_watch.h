@@ -33,6 +33,7 @@ class PathWatch {
   /// The next probe has news, and is due at once.
   void owe_probe() { owed_ = true; }
 
+  MonoTime deadline() const { return deadline_; }
   bool hearing(MonoTime now) const { return now < deadline_; }
   /// Small packets pass both ways.
   bool reachable(MonoTime now) const { return hearing(now) && heard_by_peer_; }

@@ -94,6 +94,15 @@ PathSet Peer::choose_paths(MonoTime now, std::span<const Outgoing> messages) {
   return PathSet().set(paths[turn % paths.size()]);
 }
 
+MonoTime Peer::measure_lasts(MonoTime now) const {
+  MonoTime until = kNever;
+  for (const Path path : paths) {
+    if (runs.size() != 1 || !health.paths.at(path).up) return now + 1ns;
+    until = std::min(until, runs[0].ways[path].watch.deadline());
+  }
+  return until;
+}
+
 LinkHealth Peer::measure(MonoTime now) const {
   LinkHealth link{.delay = usual_delay};
   const PeerRun* run = main_run(now);

@@ -117,7 +117,7 @@ struct Peer {
 
   std::array<FailedSend, kMaxPaths + 1> failed_sends{};  ///< Indexed by Path.
   LinkHealth health;
-  MonoTime health_at = kNever;  ///< When that was measured, unless something has changed since.
+  MonoTime health_until = MonoTime::min();  ///< From then on, that must be measured again.
 
   /// An idle link has two probes a second, whatever its number of paths.
   Duration idle_pace() const { return 500ms * static_cast<int>(paths.size()); }
@@ -146,6 +146,9 @@ struct Peer {
   /// The paths for messages that travel together, which are those of the most pressing.
   PathSet choose_paths(MonoTime now, std::span<const Outgoing> messages);
   LinkHealth measure(MonoTime now) const;
+  /// When a measure that is made now could first be wrong, if nothing comes.
+  MonoTime measure_lasts(MonoTime now) const;
+  void forget_health() { health_until = MonoTime::min(); }
 };
 
 }  // namespace framelock

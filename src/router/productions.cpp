@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "link/beat.h"
 #include "router/catalogue/founder.h"
 #include "router/production/member.h"
 
@@ -12,6 +13,7 @@ namespace {
 
 /// Of commands that a router puts in one tick's slots, over all its productions: some 200 takes.
 constexpr std::size_t kMaxTickBytes = 16 << 10;
+constexpr std::array kKeepersTopics{Topic::kApply, Topic::kFounding, Topic::kAdoption, Topic::kEraRequest};
 
 /// Decodes a body and hands it to the member of the production that it names. False if it makes no sense. The
 /// sender may have yet to hear that this router has given up its seat.
@@ -19,6 +21,7 @@ template <class Body, class Members, class Take>
 bool pass_on(Members& members, const Message& message, const Take& take) {
   auto body = decode<Body>(message.body);
   auto* member = body ? lookup(members, body->production) : nullptr;
+  if (member != nullptr) (*member)->note_news();
   return body && (member == nullptr || take(**member, std::move(*body)));
 }
 
@@ -43,6 +46,7 @@ Productions::~Productions() = default;
 
 void Productions::on_show(MonoTime now) {
   as_run_.on_show();
+  keeper_at_ = drop_at_ = MonoTime::min();
   if (node_.show().version == 0) return;  // Its own file serves only to reach the other routers.
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
@@ -56,9 +60,14 @@ void Productions::on_show(MonoTime now) {
 }
 
 Usher* Productions::usher_of(Id schedule) {
-  if (schedule == catalogue::kId) return keeper_ ? &keeper_->member().usher() : nullptr;
+  if (schedule == catalogue::kId) {
+    keeper_at_ = MonoTime::min();
+    return keeper_ ? &keeper_->member().usher() : nullptr;
+  }
   const auto* member = lookup(members_, schedule);
-  return member != nullptr ? &(*member)->usher() : nullptr;
+  if (member == nullptr) return nullptr;
+  (*member)->note_news();
+  return &(*member)->usher();
 }
 
 bool Productions::takes_part(MonoTime now, Id schedule) {
@@ -74,6 +83,7 @@ void Productions::add_members(MonoTime now) {
   if (node_.show().version == 0) return;
   if (!keeper_ && takes_part(now, catalogue::kId) && node_.versions().newest().number != 0) {
     keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now);
+    keeper_at_ = MonoTime::min();
     keeper_->member().on_show(now);
   }
   for (const auto& [id, production] : node_.show().productions) {
@@ -88,6 +98,7 @@ void Productions::add_members(MonoTime now) {
 
 /// The next member would take a save that is under way to be on disk.
 void Productions::drop_idle_members(MonoTime now) {
+  drop_at_ = now + kSlowBeat;
   if (keeper_ && !takes_part(now, catalogue::kId) && !keeper_->member().is_saving()) keeper_.reset();
   std::erase_if(members_, [&](const auto& member) {
     if (takes_part(now, member.first) || member.second->is_saving()) return false;
@@ -118,6 +129,7 @@ std::optional<bool> Productions::on_seat_message(MonoTime now, const Message& me
 
 std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Message& message) {
   const Id from = message.from;
+  if (std::ranges::count(kKeepersTopics, message.topic) > 0) keeper_at_ = MonoTime::min();
   switch (message.topic) {
     case Topic::kApply:
       return take<ApplyRequest>(message, [&](const ApplyRequest& request) {
@@ -144,8 +156,9 @@ std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Messag
         if (keeper_) keeper_->on_era_request(now, from, request);
       });
     case Topic::kEra:
-      return take<EraReply>(message, [&](const EraReply& reply) {
-        if (const auto* member = lookup(members_, reply.production)) (*member)->on_era(now, from, reply);
+      return pass_on<EraReply>(members_, message, [&](ProductionMember& member, const EraReply& reply) {
+        member.on_era(now, from, reply);
+        return true;
       });
     default:
       return on_seat_message(now, message);
@@ -210,25 +223,36 @@ void Productions::on_outcomes(MonoTime now, std::span<const SendOutcome> outcome
   for (const auto& [id, member] : members_) member->on_outcomes(now, outcomes);
 }
 
-MonoTime Productions::on_poll(MonoTime now) {
-  drop_idle_members(now);
-  // Its members share its links, and a slot that waits behind a flood of others is given up.
+/// Its members share its links, and a slot that waits behind a flood of others is given up.
+std::size_t Productions::slot_bytes() const {
   const auto busy =
       std::ranges::count_if(members_, [](const auto& member) { return member.second->has_commands(); });
-  const std::size_t slot_bytes = kMaxTickBytes / std::max<std::size_t>(busy, 1);
-  MonoTime wake = kNever;
-  for (auto& [id, member] : members_) {
-    wake = std::min(wake, member->poll(now, slot_bytes));
-    if (member->replaced()) {
-      throw Replaced(fmt::format("{}: another router with this name has taken its place in {}",
-                                 node_.self().name, node_.show().name_of(id)));
-    }
-    if (CutList& known = cut_lists_.at(id); known != member->cut_list()) {
-      known = member->cut_list();
-      changed_ = true;
-    }
+  return kMaxTickBytes / std::max<std::size_t>(busy, 1);
+}
+
+void Productions::poll_member(MonoTime now, Id id, ProductionMember& member) {
+  member.poll(now, member.has_commands() ? slot_bytes() : kMaxTickBytes);
+  if (member.replaced()) {
+    throw Replaced(fmt::format("{}: another router with this name has taken its place in {}",
+                               node_.self().name, node_.show().name_of(id)));
   }
-  return std::min({wake, as_run_.poll(now), keeper_ ? keeper_->poll(now) : kNever});
+  if (CutList& known = cut_lists_.at(id); known != member.cut_list()) {
+    known = member.cut_list();
+    changed_ = true;
+  }
+}
+
+MonoTime Productions::on_poll(MonoTime now) {
+  if (now >= drop_at_) drop_idle_members(now);
+  MonoTime wake = kNever;
+  for (const auto& [id, member] : members_) {
+    if (member->is_due(now)) poll_member(now, id, *member);
+    wake = std::min(wake, member->poll_at());
+  }
+  wake = std::min(wake, as_run_.poll(now));
+  if (!keeper_) return wake;
+  if (now >= keeper_at_ || keeper_->member().has_just_saved()) keeper_at_ = keeper_->poll(now);
+  return std::min(wake, keeper_at_);
 }
 
 void Productions::on_status(MonoTime now, Status& status) {

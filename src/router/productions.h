@@ -42,12 +42,14 @@ class Productions {
   bool take_changed() { return std::exchange(changed_, false); }
 
  private:
-  /// Null unless it has a member of that schedule.
+  /// Null unless it has a member of that schedule, which is then polled in this turn.
   Usher* usher_of(Id schedule);
   /// Whether this router has a seat there, is to have one, or has been called.
   bool takes_part(MonoTime now, Id schedule);
   void add_members(MonoTime now);
   void drop_idle_members(MonoTime now);
+  std::size_t slot_bytes() const;
+  void poll_member(MonoTime now, Id id, ProductionMember& member);
   /// Empty unless it is about seats or votes. Otherwise whether it made sense.
   std::optional<bool> on_seat_message(MonoTime now, const Message& message);
   /// Empty unless it is about the catalogue or seats. Otherwise whether it made sense.
@@ -62,6 +64,8 @@ class Productions {
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
   std::unique_ptr<CatalogueFounder> founder_;
   std::unique_ptr<CatalogueKeeper> keeper_;  ///< If it takes part in the catalogue.
+  MonoTime keeper_at_ = MonoTime::min();
+  MonoTime drop_at_ = MonoTime::min();
   std::map<Id, CutList> cut_lists_;
   bool changed_ = false;
   std::uint64_t bad_messages_ = 0;

@@ -4,6 +4,7 @@
 #include "router/needs.h"
 #include "schedule/sound_levels.h"
 
+#include <boost/container/small_vector.hpp>
 #include "plan/budget.h"
 
 namespace framelock {
@@ -183,14 +184,14 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
 }
 
 void Router::watch_lan(MonoTime now) {
-  std::vector<PathHealth> neighbours;
+  boost::container::small_vector<PathHealth, 8> neighbours;
   for (const Id router : show().sites.at(self().site).routers) {
     if (router != self().id) neighbours.push_back(link(now, router).paths[kLan]);
   }
   const bool is_overloaded =
       std::ranges::any_of(workers_.workers, [&](const auto& worker) { return worker->is_overloaded(now); });
   if (std::exchange(is_overloaded_, is_overloaded) != is_overloaded) next_survey_ = now;
-  lan_.update(now, neighbours, reporter_.is_port_full() || is_overloaded);
+  lan_.update(now, {neighbours.data(), neighbours.size()}, reporter_.is_port_full() || is_overloaded);
   reporter_.set_crowded(is_overloaded || lan_.is_crowded());
   shared_.is_lan_crowded = lan_.is_crowded();
   shared_.lan_wait = lan_.is_crowded() ? lan_.wait() : 0ns;

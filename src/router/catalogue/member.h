@@ -18,6 +18,7 @@ class CatalogueMember {
   void on_show(MonoTime now);
   Usher& usher() { return usher_; }
   bool is_saving() const { return saver_.busy(); }
+  bool has_just_saved() const { return saver_.has_finished(); }
   /// Draws a ticket for that era, unless it has run, and founds it once `era` has come. Gives the ticket when
   /// that is on disk.
   Ticket begin_era(std::uint64_t number, const std::optional<Era>& era);

@@ -81,6 +81,7 @@ void ProductionMember::on_show(MonoTime now) {
   tally_watchers_.on_show();
   adopter_.on_show(now);
   cut_list_expires_ = 0;
+  note_news();
 }
 
 void ProductionMember::on_in_hand(Id from, InHandMessage message) {
@@ -101,7 +102,7 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
   }
 }
 
-MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
+void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   now_ = now;
   slot_bytes_ = slot_bytes;
   if (saver_.take_finished()) member_.saved();
@@ -123,12 +124,14 @@ MonoTime ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
+  is_calm_ = false;
   if (on_time(now)) {
+    is_calm_ = !has_commands();
     node_.confirm_time();
     watchers_.tell(now, member_.state(), member_.committed());
     tally_watchers_.tell(now, member_.state(), member_.committed());
   }
-  return std::min({effects.wake, era_asker_.poll(now), now + 100ms});
+  poll_at_ = std::min({effects.wake, era_asker_.poll(now), now + 100ms});
 }
 
 /// It is rare, and someone must look at it, so the log says what it held.

@@ -36,9 +36,14 @@ class ProductionMember {
   }
   void on_outcomes(MonoTime now, std::span<const SendOutcome> outcomes) {
     if (usher_.is_seated()) fallbacks_.review(now, *production_, outcomes, commands_);
+    if (has_commands()) note_news();
   }
+  /// It has been told something, and must be polled in this turn.
+  void note_news() { poll_at_ = MonoTime::min(); }
+  bool is_due(MonoTime now) const { return !is_calm_ || now >= poll_at_ || saver_.has_finished(); }
+  MonoTime poll_at() const { return poll_at_; }
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
-  MonoTime poll(MonoTime now, std::size_t slot_bytes);
+  void poll(MonoTime now, std::size_t slot_bytes);
   std::optional<Adopted> adopted() const { return adopter_.adopted(); }
   void add_status(MonoTime now, Status& status) const;
 
@@ -68,6 +73,9 @@ class ProductionMember {
   schedule::Member member_;
   schedule::Store& store_;
   Saver saver_;
+  MonoTime poll_at_ = MonoTime::min();
+  /// It is on time and has no command, so it waits for nothing but messages, its disk and its own time.
+  bool is_calm_ = false;
   Usher usher_{node_, member_, node_.show().rate, Attention::kActive, began_};
   EraAsker era_asker_{node_, store_, member_, usher_, id_, began_};
   Adopter adopter_{node_, member_, id_};

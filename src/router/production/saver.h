@@ -22,6 +22,7 @@ class Saver {
     });
   }
   bool busy() const { return done_ && !*done_; }
+  bool has_finished() const { return done_ && *done_; }
   /// True once for each save, when it is on disk.
   bool take_finished() { return !busy() && std::exchange(done_, nullptr); }
 
