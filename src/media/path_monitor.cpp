@@ -73,7 +73,10 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
       traffic.recent_loss =
           std::min(traffic.recent_loss, loss_share(sent - std::min(sent, news.next_packets), sent));
     }
+    has_unrest_ |= !PathLoad{true, traffic.queue, traffic.recent_loss}.is_clear();
   }
+  has_unrest_ |= report->is_crowded ||
+                 std::ranges::any_of(passages, [](const auto& passage) { return passage.is_troubled; });
   note_joint_trouble(now, *peer, *report, settles ? &passages : nullptr);
   return has_filled;
 }

@@ -12,6 +12,8 @@ struct PathLoad {
   Duration queue{};
   double recent_loss = 0;
   bool is_at_ports = false;  ///< The queue is at the ports of the site's own machines.
+
+  bool is_clear() const { return queue < kFullQueue / 4 && recent_loss < 0.05; }
 };
 
 class PathMonitor {
@@ -23,6 +25,8 @@ class PathMonitor {
   /// Whether it tells of a queue that is filling, and was not yet known to be full.
   bool on_report(MonoTime now, const Message& message);
 
+  /// Whether a report since the last call has shown any queue, loss or crowding that a plan might heed.
+  bool take_unrest() { return std::exchange(has_unrest_, false); }
   /// The loss of the middle path, leaving out what a full queue dropped. An edge node's word must not set
   /// the protection of its neighbours, so a sender to one names it as the `only` witness.
   double usual_loss(Id site, std::optional<Id> only = {}) const;
@@ -76,6 +80,7 @@ class PathMonitor {
   RecentStandstills standstills_;
   std::map<Id, std::map<Id, Peer>> sites_;
   BlockedPaths blocked_{node_};
+  bool has_unrest_ = false;
 };
 
 }  // namespace framelock

@@ -4,7 +4,6 @@ namespace framelock {
 namespace {
 
 constexpr double kHeavyLoss = 0.15;
-constexpr double kSlightLoss = 0.05;
 /// Less extra delay than this never looks full, so a smaller step needs no excuse, which would only hide a
 /// queue.
 constexpr Duration kNearlyFull = kFullQueue * 3 / 4;
@@ -58,7 +57,7 @@ Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration
                                                             : std::max(threshold, excused + kFullQueue / 2));
     const bool is_losing = load.recent_loss > kHeavyLoss;
     ++found.paths;
-    if (load.queue < kFullQueue / 4 && load.recent_loss < kSlightLoss) ++found.clear_paths;
+    if (load.is_clear()) ++found.clear_paths;
     if (is_queueing || is_losing) found.full.push_back(path);
     if (is_queueing) found.queue = std::max(found.queue, load.queue);
     queueing_paths += is_queueing ? 1 : 0;

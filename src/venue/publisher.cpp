@@ -69,6 +69,7 @@ void Publisher::take_show(MonoTime now) {
   const bool has_twin = node_.show().twin_of(node_.self().id).has_value();
   streams_.set_place(has_twin,
                      !has_twin || node_.show().sites.at(node_.self().venue()).gateways[0] == node_.self().id);
+  sources_ = sources_of(node_.show(), node_.self());
   routers_.clear();
   least_slack_ = kMaxDelay;
   for (const auto& [id, production] : node_.show().productions) {
@@ -130,15 +131,25 @@ bool Publisher::is_new_by(MonoTime time) const {
 }
 
 MonoTime Publisher::follow_plan(MonoTime now) {
-  if (now < next_plan_) return next_plan_;
-  subscriptions_.wake_late(now, now - next_plan_);
+  const MonoTime due = std::min(next_plan_, next_look_);
+  if (now < due) return due;
+  subscriptions_.wake_late(now, now - due);
   monitor_.collect(now);
+  const auto is_overloaded = [&](const auto& worker) { return worker->is_overloaded(now); };
+  if (monitor_.take_unrest() || now >= next_plan_ || !subscriptions_.are_orders_current(now) ||
+      std::ranges::any_of(workers_.workers, is_overloaded))
+    make_plan(now);
+  announce_sources(now);
+  next_look_ = subscriptions_.watches_closely() ? beat_after(now) : kNever;
+  return std::min(next_plan_, next_look_);
+}
+
+void Publisher::make_plan(MonoTime now) {
   subscriptions_.note_load(now, workers_.loads(now), workers_.sum(Count::kFramesTooLate));
   publish_plan(subscriptions_.orders(now));
   if (is_new_by(now)) workers_.wake();  // Otherwise they take up the plan at the next capture.
   first_new_ = kForever;
-  announce_sources(now);
-  return next_plan_ = subscriptions_.watches_closely() ? beat_after(now) : node_.slow_beat_after(now);
+  next_plan_ = node_.slow_beat_after(now);
 }
 
 void Publisher::publish_plan(std::map<Id, std::vector<SendOrder>> orders) {
@@ -153,26 +164,29 @@ void Publisher::announce_sources(MonoTime now) {
   std::ranges::sort(signals, {}, &Signal::frame);
   FrameNumber last_skipped = announced_.last_skipped;
   for (const auto& [flow, frame, latency] : signals) {
-    FrameNumber& newest = newest_frames_[flow];
-    const bool is_source = node_.show().cameras.contains(flow) || node_.show().sounds.contains(flow);
-    if (is_source && frame > newest + 1) last_skipped = frame - 1;
-    newest = std::max(newest, frame);
-    last_signal_[flow] = now;
-    Duration& least = least_latency_.try_emplace(flow, latency).first->second;
-    least = std::min(least, latency);
+    Seen& seen = seen_[flow];
+    if (frame > seen.newest + 1 && std::ranges::count(sources_, flow) > 0) last_skipped = frame - 1;
+    seen = {now, std::max(seen.newest, frame), std::min(seen.least_latency, latency)};
   }
   no_signal_.clear();
   // A twin counts on this gateway only for cameras that it has seen.
   const bool has_twin = node_.show().twin_of(node_.self().id).has_value();
   const MonoTime unseen = has_twin ? now - 2 * kSignalLapse : now;
-  for (const Id source : sources_of(node_.show(), node_.self())) {
-    if (now - last_signal_.try_emplace(source, unseen).first->second > kSignalLapse)
+  for (const Id source : sources_) {
+    if (now - seen_.try_emplace(source, Seen{unseen}).first->second.at > kSignalLapse)
       no_signal_.push_back(source);
   }
   const bool is_due = now >= next_announcement_;
   if (is_due) {
     next_announcement_ = now + (has_twin ? kTwinStatusRepeat : kSourceStatusRepeat);
-    latencies_ = std::exchange(least_latency_, {});
+    latencies_.clear();
+    for (auto& [flow, seen] : seen_) {
+      const Duration least = std::exchange(seen.least_latency, Duration::max());
+      // The show file says when a cascade's frames come, and every delay allows for that.
+      if (least > node_.show().rate.period() && least != Duration::max() &&
+          node_.show().cameras.contains(flow) && !node_.show().outputs.contains(flow))
+        latencies_[flow] = least;
+    }
     std::erase_if(latencies_, [&](const auto& entry) {
       // The show file says when a cascade's frames come, and every delay allows for that.
       return entry.second <= node_.show().rate.period() || !node_.show().cameras.contains(entry.first) ||

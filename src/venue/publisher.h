@@ -33,9 +33,17 @@ class Publisher : public Intake {
   Duration spare_for_reading() const;
 
  private:
+  /// What has come of one flow.
+  struct Seen {
+    MonoTime at;
+    FrameNumber newest = 0;
+    Duration least_latency = Duration::max();  ///< Since the last SourceStatus.
+  };
+
   void on_twin_news(MonoTime now, const Message& message);
   void plan_for(MonoTime now, FrameNumber first_new);
   bool is_new_by(MonoTime time) const;
+  void make_plan(MonoTime now);
   void publish_plan(std::map<Id, std::vector<SendOrder>> orders);
   void announce_sources(MonoTime now);
   double loss_to_routers(MonoTime now);
@@ -54,11 +62,12 @@ class Publisher : public Intake {
   Duration least_slack_{};  ///< Of any production that may use its sources.
   std::map<Id, Duration> latencies_;
   std::vector<Id> no_signal_;
-  std::map<Id, MonoTime> last_signal_;
-  std::map<Id, FrameNumber> newest_frames_;
-  std::map<Id, Duration> least_latency_;  ///< Since the last SourceStatus.
-  FrameNumber first_new_ = kForever;      ///< The earliest that is wanted, and not yet in the plan.
+  std::vector<Id> sources_;
+  boost::unordered_flat_map<Id, Seen> seen_;
+
+  FrameNumber first_new_ = kForever;  ///< The earliest that is wanted, and not yet in the plan.
   MonoTime next_plan_;
+  MonoTime next_look_ = kNever;  ///< At whether the plan still holds.
   MonoTime hurried_;  ///< The last plan that could not wait. The next is a quick beat later at the soonest.
   MonoTime next_announcement_;
 };

@@ -82,14 +82,16 @@ std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
   std::erase_if(subscribers_, [&](const auto& entry) {
     return now - entry.second.heard > kSubscriptionLapse || !show.nodes.contains(entry.first);
   });
-  watches_closely_ = false;
+  watched_.clear();
+  is_calm_ = !admission_.limit() && !show.twin_of(node_.self().id);
   claims_.clear();
   std::map<Id, std::vector<Request>> by_hub;
   for (const auto& entry : hubs_) by_hub.try_emplace(entry.first);
   for (const auto& [id, subscribed] : subscribers_) {
     const NodeConfig& subscriber = show.nodes.at(id);
     const bool is_stopped = has_stopped(now, subscriber, subscribed);
-    watches_closely_ |= is_stopped;
+    if (is_stopped) watched_.add(now, id);
+    is_calm_ &= !is_stopped;
     for (const Subscription& subscription : subscribed.subscriptions.subscriptions) {
       if (is_stopped && is_stood_in_for(now, id, subscription.production)) continue;
       if (show.flows.contains(subscription.flow))
@@ -280,6 +282,9 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
     hub.shed_until[subscription.flow] = hub.resumes_at[subscription.flow] = kForever;
     return true;
   });
+  is_calm_ &= congestion.clear_paths == congestion.paths && hub.controller.state() == State::kOpen &&
+              hub.controller.has_room_to_spare() && !hub.has_limits && hub.shed_until.empty() &&
+              backlogs.empty();
   // A flow resumes with its next frame. Sending those that it missed would fill the path again.
   for (auto& [subscriber, subscription] : requests) {
     const FrameNumber* first = lookup(hub.resumes_at, subscription.flow);
@@ -370,9 +375,10 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   const bool is_at_risk = subscriber->role == Role::kRouter &&
                           (node_.show().twin_of(node_.self().id) ||
                            !risks_.outlasts_two_failures(std::move(usual), usual_shape(node_.show(), flow)));
-  for (const Id holder : holders)
+  for (const Id holder : holders) {
     node_.keep(now, holder, is_at_risk ? Attention::kActive : Attention::kSteady);
-  watches_closely_ |= is_at_risk;
+    if (is_at_risk) watched_.add(now, holder);
+  }
   return order;
 }
 

@@ -8,6 +8,7 @@
 #include "venue/risk_cache.h"
 #include "venue/send_order.h"
 #include "venue/twin_watch.h"
+#include "venue/watched_links.h"
 
 namespace framelock {
 
@@ -32,7 +33,9 @@ class SubscriptionTable {
   std::optional<SendOrder> resend_order(MonoTime now, Id subscriber, const Nack& nack);
 
   /// Whether the last orders rest on links whose health must be followed at each beat.
-  bool watches_closely() const { return watches_closely_; }
+  bool watches_closely() const { return !watched_.empty(); }
+  /// Whether they were made with no trouble anywhere, and those links are still as they were.
+  bool are_orders_current(MonoTime now) const { return is_calm_ && !watched_.have_changed(now); }
   /// As (hub, flow): those that a hub wants, and of which recent frames have not been sent to it.
   std::vector<std::pair<Id, Id>> shed() const;
   /// Those of them that are wanted on air.
@@ -95,7 +98,8 @@ class SubscriptionTable {
   std::vector<FlowClaim> claims_;  ///< Of the last orders: one for each flow and hub.
   std::uint64_t frames_too_late_ = 0;
   Duration air_lost_{};
-  bool watches_closely_ = false;
+  WatchedLinks watched_{node_};
+  bool is_calm_ = false;
 };
 
 }  // namespace framelock
