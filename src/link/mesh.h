@@ -92,6 +92,7 @@ class Mesh {
   void transmit(Path path, const Address& to, Bytes packet);
   /// When to send a probe that is due then.
   MonoTime beat_for(MonoTime due, Path path, Pace pace) const;
+  double throw_for(MonoTime now, const Peer& peer);
   /// Each of these does what is due, and returns when more will be.
   MonoTime send_hellos(MonoTime now, Peer& peer);
   MonoTime send_probes(MonoTime now, Peer& peer, PeerRun& run);
@@ -124,6 +125,8 @@ class Mesh {
   MonoTime poll_at_ = kNever;
   std::uint64_t messages_ = 0;
   std::minstd_rand dice_;
+  std::pair<MonoTime, std::size_t> thrown_for_;
+  double thrown_ = 0;
   Buffer last_sent_;
   Buffer last_opened_;
   LinkCounters counters_;

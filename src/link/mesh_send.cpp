@@ -16,6 +16,9 @@ constexpr Duration kKeptAfterSending = 2s;
 /// On the wire.
 constexpr std::size_t kMostRangeBytes = 8;
 constexpr Duration kSlowestHellos = 500ms;
+/// Peers whose probes leave together. The last leaves after its timestamp, which a timekeeper can ill afford.
+constexpr std::size_t kGroup = 256;
+constexpr std::size_t kTimekeepersGroup = 16;
 
 }  // namespace
 
@@ -67,10 +70,17 @@ MonoTime Mesh::slow_beat_after(MonoTime time) const {
   return time == kNever ? kNever : beat_after(time - phase, kSlowBeat) + phase;
 }
 
+/// One throw serves all the paths of a group of peers, so probes that have once shared a turn go on doing so.
+double Mesh::throw_for(MonoTime now, const Peer& peer) {
+  const std::pair round(now, peer.timer / (is_timekeeper_ ? kTimekeepersGroup : kGroup));
+  if (std::exchange(thrown_for_, round) != round)
+    thrown_ = static_cast<double>(dice_()) / std::minstd_rand::max();
+  return thrown_;
+}
+
 MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
   const Pace wanted = peer.wanted(now);
-  // One throw serves all paths, so that probes which have once shared a turn go on doing so.
-  const double thrown = static_cast<double>(dice_()) / std::minstd_rand::max();
+  const double thrown = throw_for(now, peer);
   MonoTime next = kNever;
   for (const Path path : peer.paths) {
     PathWatch& watch = run.ways[path].watch;
