@@ -78,7 +78,7 @@ MonoTime TokenSync::poll(MonoTime now) {
     partner.first_asked = std::min(partner.first_asked, now);
     if (partner.is_witness) node_.keep(now, id, Attention::kIdle);
     node_.send(now, id, Topic::kTokens, TokenMessage(TokenQuestion{now, digest_, is_everywhere_}),
-               is_pressing ? Haste::kUrgent : Haste::kRoutine);
+               is_pressing ? Haste::kUrgent : Haste::kQuiet);
   }
   return next_round_ = node_.slow_beat_after(now);
 }

@@ -4,7 +4,9 @@
 #include <net/if.h>
 
 #include "io/cores.h"
+#include "io/quiet_socket.h"
 #include "show/address_kind.h"
+#include "wire/quiet.h"
 
 namespace framelock {
 namespace {
@@ -12,6 +14,10 @@ namespace {
 constexpr Duration kInterfaceCheck = 250ms;
 /// A send that keeps failing is reported to the node this often.
 constexpr Duration kRetellAfter = 100ms;
+/// A turn takes no more quiet packets from one socket. If there were so many, its buffer might not last until
+/// the next turn, so for a while they are read at every holdoff.
+constexpr std::size_t kFloodPackets = 128;
+constexpr Duration kFloodLasts = kSlowBeat;
 
 }  // namespace
 
@@ -28,6 +34,8 @@ SocketPort::SocketPort(const NodeConfig& config, int thread, const Platform& clo
     if (is_wildcard(endpoint.bind) && endpoint.address.is_set()) path.sources.emplace(endpoint.address);
     path.options = {.interface = endpoint.interface,
                     .buffer_bytes = thread == kControlThread ? kControlBufferBytes : kMediaBufferBytes,
+                    // GRO could join an urgent packet to a quiet one, which would hold it up.
+                    .gro = thread != kControlThread,
                     .dont_fragment = true,
                     .dscp = endpoint.dscp,
                     .tells_called = path.sources.has_value(),
@@ -36,7 +44,7 @@ SocketPort::SocketPort(const NodeConfig& config, int thread, const Platform& clo
       interfaces_due_ = MonoTime::min();
       if (if_nametoindex(endpoint.interface.c_str()) == 0) continue;
     }
-    path.socket.emplace(path.bind, path.options);
+    open(path);
   }
   moderator_ = InterruptModerator(buffer_bytes() >= kLeastBufferBytes);
 }
@@ -68,16 +76,46 @@ void SocketPort::start(Node& node, std::function<void(std::exception_ptr)> on_fa
               });
 }
 
+void SocketPort::open(PathSocket& path) const {
+  path.quiet.reset();
+  path.socket.emplace(path.bind, path.options);
+  if (thread_index_ == kControlThread && !path.options.layer)
+    path.quiet = open_quiet_socket(*path.socket, path.bind, path.options);
+}
+
 void SocketPort::watch(Path path) {
-  const auto take = [this, path](Batch batch, Duration age) {
+  const UdpSocket& socket = *paths_[path].socket;
+  loop_.watch(socket.ready_fd(), [this, &socket, path] {
+    read_quiet_packets();
+    read(path, socket);
+  });
+}
+
+std::size_t SocketPort::read(Path path, const UdpSocket& socket) {
+  return socket.receive(space_, [this, path](Batch batch, Duration age) {
     batch.path = path;
     if (auto& sources = paths_[path].sources) sources->note_call(batch.peer, space_.called);
-    moderator_.note_interrupt(batch.bytes.size());
+    if (thread_index_ != kControlThread || !is_quiet(batch.bytes))
+      moderator_.note_interrupt(batch.bytes.size());
     guarded([&] { actor_->receive(clock_.now() - age, batch); });
     count_work(batch);
-  };
-  const UdpSocket& socket = *paths_[path].socket;
-  loop_.watch(socket.ready_fd(), [this, &socket, take] { socket.receive(space_, std::ref(take)); });
+  });
+}
+
+/// They come first in a turn, so that nothing is judged by a link whose probes have yet to be read.
+void SocketPort::read_quiet_packets() {
+  if (thread_index_ != kControlThread || std::exchange(has_read_quiet_packets_, true)) return;
+  for (std::size_t number = 0; number < paths_.size(); ++number) {
+    const PathSocket& path = paths_[number];
+    const std::optional<UdpSocket>& socket = path.options.layer ? path.socket : path.quiet;
+    std::size_t packets = 0;
+    for (bool has_more = socket.has_value(); has_more && packets < kFloodPackets;) {
+      const std::size_t more = read(static_cast<Path>(number), *socket);
+      has_more = more >= ReceiveSpace::kBatches;
+      packets += more;
+    }
+    if (packets >= kFloodPackets) flooded_until_ = clock_.now() + kFloodLasts;
+  }
 }
 
 void SocketPort::wake() {
@@ -87,6 +125,11 @@ void SocketPort::wake() {
 
 MonoTime SocketPort::poll(MonoTime now) {
   if (now > due_) lag_.note(now, now - due_);
+  if (thread_index_ == kControlThread) {
+    read_quiet_packets();
+    has_read_quiet_packets_ = false;
+    now = clock_.now();
+  }
   if (is_woken_.exchange(false)) moderator_.note_interrupt(0);
   moderator_.end_turn(now, actor_->longest_holdoff());
   due_ = kNever;
@@ -94,7 +137,8 @@ MonoTime SocketPort::poll(MonoTime now) {
   moderator_.note_timer(due_);
   loop_.hold_until(moderator_.held_until());
   if (now >= interfaces_due_) follow_interfaces(now);
-  return std::min(due_, interfaces_due_);
+  return std::min(
+      {due_, interfaces_due_, now < flooded_until_ ? now + InterruptModerator::kShortestHoldoff : kNever});
 }
 
 void SocketPort::follow_interfaces(MonoTime now) {
@@ -103,9 +147,9 @@ void SocketPort::follow_interfaces(MonoTime now) {
     PathSocket& path = paths_[number];
     if (path.options.interface.empty() || (path.socket && !path.socket->has_lost_interface())) continue;
     const std::scoped_lock lock(sockets_mutex_);
-    if (path.socket) drops_of_closed_sockets_ += path.socket->kernel_drops();
+    drops_of_closed_sockets_ += path.kernel_drops();
     try {
-      path.socket.emplace(path.bind, path.options);
+      open(path);
       watch(static_cast<Path>(number));
     } catch (const std::system_error& error) {
       path.socket.reset();
@@ -164,7 +208,7 @@ void SocketPort::report(Status& status) const {
   const Labels thread{{"thread", std::to_string(thread_index_)}};
   const std::scoped_lock lock(sockets_mutex_);
   std::uint64_t drops = drops_of_closed_sockets_;
-  for (const PathSocket& path : paths_) drops += path.socket ? path.socket->kernel_drops() : 0;
+  for (const PathSocket& path : paths_) drops += path.kernel_drops();
   status.add("kernel_drops_total", thread, static_cast<double>(drops));
   status.add("send_failures_total", thread, static_cast<double>(send_failures_));
   status.add("thread_cpu_seconds_total", thread, to_seconds(loop_.cpu_time()));

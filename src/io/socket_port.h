@@ -42,11 +42,21 @@ class SocketPort final : public Port {
     Address bind;  ///< Not set on a path that the node lacks.
     UdpOptions options;
     std::optional<UdpSocket> socket;
+    std::optional<UdpSocket>
+        quiet;  ///< A control thread's, unless a layer keeps such packets from waking it.
+
     int error = ENODEV;                    ///< Why it has none.
     std::optional<SourceChooser> sources;  ///< For a wildcard that peers call.
+
+    std::uint64_t kernel_drops() const {
+      return (socket ? socket->kernel_drops() : 0UL) + (quiet ? quiet->kernel_drops() : 0UL);
+    }
   };
 
+  void open(PathSocket& path) const;
   void watch(Path path);
+  std::size_t read(Path path, const UdpSocket& socket);
+  void read_quiet_packets();
   MonoTime poll(MonoTime now);
   void follow_interfaces(MonoTime now);
   bool send_on(PathSocket& path, const UdpSocket& socket, const Batch& batch) const;
@@ -70,6 +80,8 @@ class SocketPort final : public Port {
 
   InterruptModerator moderator_;
   std::atomic<bool> is_woken_ = false;
+  bool has_read_quiet_packets_ = false;  ///< Since the last poll.
+  MonoTime flooded_until_ = MonoTime::min();
   MonoTime due_ = kNever;
   RecentPeak lag_;
 

@@ -118,6 +118,7 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) : layer_(op
     set_option(fd(), bind.v6 ? SOL_IPV6 : SOL_IP, bind.v6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
   set_option(fd(), SOL_SOCKET, SO_BROADCAST, options.broadcast ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_REUSEADDR, options.reuse_address ? 1 : 0);
+  set_option(fd(), SOL_SOCKET, SO_REUSEPORT, options.joins_port ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd(), SOL_UDP, UDP_GRO, options.gro ? 1 : 0);
   // The two bits below it are ECN's.

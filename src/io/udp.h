@@ -25,6 +25,7 @@ struct UdpOptions {
   int dscp = 0;
   bool tells_called = false;  ///< Fills in ReceiveSpace::called.
   std::shared_ptr<SocketLayer> layer;
+  bool joins_port = false;  ///< Another socket has the port, and has agreed to share it.
 };
 
 /// Scratch space for receiving. One serves all of a thread's sockets.

@@ -88,7 +88,7 @@ class Mesh {
 
   // mesh_send.cpp
   /// The packet lasts until the next call.
-  Bytes encrypt(Peer& peer, const Contents& contents);
+  Bytes encrypt(Peer& peer, const Contents& contents, bool is_quiet = false);
   void transmit(Path path, const Address& to, Bytes packet);
   /// When to send a probe that is due then.
   MonoTime beat_for(MonoTime due, Path path, Pace pace) const;
@@ -102,8 +102,9 @@ class Mesh {
   /// Takes the first fragment's worth off `range`.
   Fragment take_fragment(const Outgoing& message, ByteRange& range) const;
   void send_outbox(MonoTime now, Peer& peer);
-  void send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragments);
-  void send_to_run(Peer& peer, const PeerRun& run, PathSet paths, const Contents& contents);
+  void send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragments, bool is_quiet = false);
+  void send_to_run(Peer& peer, const PeerRun& run, PathSet paths, const Contents& contents,
+                   bool is_quiet = false);
   std::size_t fragment_bytes() const;
   bool is_long(std::size_t message_bytes) const;
 
@@ -115,6 +116,7 @@ class Mesh {
   ShowPtr show_;
   VersionsTold versions_;
   bool is_timekeeper_ = false;
+  MonoTime lacked_time_at_ = MonoTime::min();
 
   std::map<Id, Peer> peers_;  ///< Made when first needed, and never removed.
   /// Of those. Walking their tree would miss the cache at each step.

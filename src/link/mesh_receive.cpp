@@ -35,7 +35,7 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
   const Arrival arrival{now, arrived, path, from};
   if (packet[0] != kWireVersion) return hear_other_version(arrival, *peer, *header, packet);
   PeerRun* run = peer->find_run(header->session);
-  if (run != nullptr && run->window.seen(header->counter)) {
+  if (run != nullptr && run->window.seen(header->number())) {
     ++counters_.copies;
     // The one that came first may have been somebody's copy of this one, and have drawn the path away.
     Address& address = run->ways[path].address;
@@ -75,7 +75,7 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
     run = &peer->add_run(now, stamp, *new_cipher);
     poll_soon(now, *peer);
   }
-  run->window.mark(header->counter);
+  run->window.mark(header->number());
   accept(arrival, *peer, *run, std::move(*contents));
 }
 

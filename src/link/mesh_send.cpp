@@ -16,15 +16,16 @@ constexpr Duration kKeptAfterSending = 2s;
 /// On the wire.
 constexpr std::size_t kMostRangeBytes = 8;
 constexpr Duration kSlowestHellos = 500ms;
+constexpr Duration kTimeIsNewsFor = 1s;
 /// Peers whose probes leave together. The last leaves after its timestamp, which a timekeeper can ill afford.
 constexpr std::size_t kGroup = 256;
 constexpr std::size_t kTimekeepersGroup = 16;
 
 }  // namespace
 
-Bytes Mesh::encrypt(Peer& peer, const Contents& contents) {
-  return last_sent_ =
-             encrypt_packet(*peer.cipher, {self_, session_, ++peer.counter}, contents, std::move(last_sent_));
+Bytes Mesh::encrypt(Peer& peer, const Contents& contents, bool is_quiet) {
+  const ControlHeader header{self_, session_, ++peer.counter | (is_quiet ? kQuietBit : 0)};
+  return last_sent_ = encrypt_packet(*peer.cipher, header, contents, std::move(last_sent_));
 }
 
 void Mesh::transmit(Path path, const Address& to, Bytes packet) {
@@ -87,6 +88,8 @@ MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
     const Address to = peer.address(run, path);
     if (!to.is_set()) continue;
     if (watch.due(now, wanted).value_or(kNever) <= now) {
+      if (!owner_.has_time()) lacked_time_at_ = now;
+      const bool is_quiet = !watch.has_news(now, wanted) && lacked_time_at_ < now - kTimeIsNewsFor;
       // Inside a site there is no queue to dodge, and even gaps keep all of a hub's probes on one beat.
       Probe probe = watch.next_probe(now, wanted, path == kLan ? 0.5 : thrown);
       probe.path = path;
@@ -96,9 +99,9 @@ MonoTime Mesh::send_probes(MonoTime now, Peer& peer, PeerRun& run) {
       if (probe.follows_filler) {
         Contents filler{now, run.stamp, Filler{path}};
         pad_filler(filler, show_->packet_bytes());
-        transmit(path, to, encrypt(peer, filler));
+        transmit(path, to, encrypt(peer, filler, is_quiet));
       }
-      transmit(path, to, encrypt(peer, {now, run.stamp, probe}));
+      transmit(path, to, encrypt(peer, {now, run.stamp, probe}, is_quiet));
     }
     next = std::min(next, beat_for(watch.due(now, wanted).value_or(kNever), path, watch.pace(now, wanted)));
   }
@@ -215,6 +218,9 @@ Fragment Mesh::take_fragment(const Outgoing& message, ByteRange& range) const {
 
 void Mesh::send_outbox(MonoTime now, Peer& peer) {
   const PathSet paths = peer.choose_paths(now, peer.outbox);
+  const bool is_quiet = std::ranges::all_of(peer.outbox, [](const Outgoing& message) {
+    return message.haste == Haste::kQuiet || message.haste == Haste::kSureAndQuiet;
+  });
   Fragments packet;
   std::size_t used = 0;
   for (const Outgoing& message : peer.outbox) {
@@ -222,27 +228,28 @@ void Mesh::send_outbox(MonoTime now, Peer& peer) {
     do {
       Fragment fragment = take_fragment(message, rest);
       if (used + fragment.bytes.size() > fragment_bytes()) {
-        send_packet(now, peer, paths, std::exchange(packet, {}));
+        send_packet(now, peer, paths, std::exchange(packet, {}), is_quiet);
         used = 0;
       }
       used += fragment.bytes.size() + kFragmentHeaderBytes;
       packet.push_back(std::move(fragment));
     } while (rest.begin < rest.end);
   }
-  send_packet(now, peer, paths, std::move(packet));
+  send_packet(now, peer, paths, std::move(packet), is_quiet);
 }
 
-void Mesh::send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragments) {
+void Mesh::send_packet(MonoTime now, Peer& peer, PathSet paths, Fragments fragments, bool is_quiet) {
   Contents contents{.sent = now, .body = std::move(fragments)};
   for (const PeerRun& run : peer.runs) {
     if (!peer.live(now, run)) continue;
     contents.echo = run.stamp;
-    send_to_run(peer, run, paths, contents);
+    send_to_run(peer, run, paths, contents, is_quiet);
   }
 }
 
-void Mesh::send_to_run(Peer& peer, const PeerRun& run, PathSet paths, const Contents& contents) {
-  const Bytes packet = encrypt(peer, contents);
+void Mesh::send_to_run(Peer& peer, const PeerRun& run, PathSet paths, const Contents& contents,
+                       bool is_quiet) {
+  const Bytes packet = encrypt(peer, contents, is_quiet);
   for (const Path path : peer.paths) {
     if (paths[path]) transmit(path, peer.address(run, path), packet);
   }

@@ -63,11 +63,15 @@ enum class Topic : std::uint8_t {
 enum class Haste : std::uint8_t {
   /// It goes on every path.
   kUrgent,
+  /// Likewise, but it waits for the recipient's next turn, which is at most a slow beat away.
+  kSureAndQuiet,
   /// It should come soon, but its loss does no harm. While all paths are sound, it takes the
   /// two quickest.
   kPrompt,
   /// It repeats what is said at other times. While all paths are sound, it takes one in turn.
   kRoutine,
+  /// Likewise, but it waits for the recipient's next turn.
+  kQuiet,
 };
 
 /// Authenticated, and delivered at most once. Messages may be lost, or pass each other.

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kSenderAt = 1;
 constexpr std::size_t kSessionAt = 5;
 constexpr std::size_t kCounterAt = 13;
+static_assert(kQuietByteAt == kCounterAt + 7);
 constexpr std::size_t kVersionNoticeBytes = 40;
 
 /// Sums of a few such times cannot overflow.

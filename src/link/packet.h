@@ -9,6 +9,7 @@
 #include "show/show.h"
 #include "wire/keyring.h"
 #include "wire/port.h"
+#include "wire/quiet.h"
 
 namespace framelock {
 
@@ -17,7 +18,9 @@ namespace framelock {
 struct ControlHeader {
   Id sender{};
   Session session = 0;
-  std::uint64_t counter = 0;
+  std::uint64_t counter = 0;  ///< With kQuietBit.
+
+  std::uint64_t number() const { return counter & ~kQuietBit; }
 };
 inline constexpr std::size_t kControlHeaderBytes = 21;
 

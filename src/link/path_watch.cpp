@@ -55,7 +55,7 @@ bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
   if (exchange) way_in_.add(*exchange);
   owed_ |= probe.urgent || !hearing(now);
   last_heard_ = {sent, now};
-  const Duration pace = pace_from(probe.pace_ms);
+  const Duration pace = peers_pace_ = pace_from(probe.pace_ms);
   doubt_at_ = now + pace * 3 / 2;
   deadline_ = now + silence_at(pace) + std::min(jitter_, kMostJitterAllowedFor);
   if (pace > kActivePace && now < hurried_to_) deadline_ = hurried_to_;  // It was already on its way.
@@ -117,6 +117,11 @@ std::optional<MonoTime> PathWatch::due(MonoTime now, Pace wanted) const {
   const MonoTime routine = after(*quicker(usual, promised_));
   if (now >= doubt_at_ + kDoubtLasts) return routine;
   return std::min(routine, std::max(after(kDoubtfulPace), doubt_at_));
+}
+
+bool PathWatch::has_news(MonoTime now, Pace wanted) const {
+  return owed_ || !is_sound(now) || pace(now, wanted).value_or(kSlowestPace) < promised_ ||
+         wanted.value_or(kSlowestPace) < peers_pace_ || fillers_missed_in_ > 1 || fillers_missed_out_ > 0;
 }
 
 Probe PathWatch::next_probe(MonoTime now, Pace wanted, double dice) {

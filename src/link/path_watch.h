@@ -25,6 +25,8 @@ class PathWatch {
 
   /// `wanted` is this node's own wish, and the peer's is added to it. Empty if no probe will be due.
   std::optional<MonoTime> due(MonoTime now, Pace wanted) const;
+  /// Whether the next probe may call for more of the peer than to take note of it.
+  bool has_news(MonoTime now, Pace wanted) const;
   /// Call only when one is due. `dice` is from 0 to 1. A filler must go first if the probe says so.
   Probe next_probe(MonoTime now, Pace wanted, double dice);
   /// The link has just become active, so the peer must be heard again soon.
@@ -65,6 +67,7 @@ class PathWatch {
   MonoTime doubt_at_;
   MonoTime deadline_;
   MonoTime hurried_to_ = MonoTime::min();
+  Duration peers_pace_ = kSlowestPace;
   Pace asked_;
   MonoTime asked_until_;
   std::uint64_t highest_ = 0;

@@ -81,7 +81,7 @@ bool Peer::is_sound(MonoTime now) const {
 
 PathSet Peer::choose_paths(MonoTime now, std::span<const Outgoing> messages) {
   const Haste haste = std::ranges::min_element(messages, {}, &Outgoing::haste)->haste;
-  if (haste == Haste::kUrgent || paths.size() == 1 || !is_sound(now)) return PathSet().set();
+  if (haste < Haste::kPrompt || paths.size() == 1 || !is_sound(now)) return PathSet().set();
   if (haste == Haste::kPrompt) {
     boost::container::static_vector<std::pair<Duration, Path>, kMaxPaths> ways;
     for (const Path path : paths) ways.emplace_back(runs[0].ways[path].watch.health(now).way(), path);

@@ -103,7 +103,9 @@ void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source, Durati
                             arrivals.longest_us[interval] * 1us});
   }
   node_.send(now, peer, Topic::kReceiverReport, report,
-             is_queueing || packets >= kManyPackets ? Haste::kUrgent : Haste::kRoutine);
+             is_queueing               ? Haste::kUrgent
+             : packets >= kManyPackets ? Haste::kSureAndQuiet
+                                       : Haste::kQuiet);
 }
 
 }  // namespace framelock

@@ -109,7 +109,9 @@ void Subscriber::tell(MonoTime now, Id venue, Asked& asked) {
     if (const auto place = places_.find(subscription.flow); place != places_.end())
       message.places.insert(*place);
   }
-  node_.send(now, venue, Topic::kSubscriptions, message, is_urgent ? Haste::kUrgent : Haste::kRoutine);
+  // The first repeats of an urgent change may be the first that the venue hears of it.
+  const Haste repeat = now - asked.urged < 2 * kSubscriptionRepeat ? Haste::kRoutine : Haste::kQuiet;
+  node_.send(now, venue, Topic::kSubscriptions, message, is_urgent ? Haste::kUrgent : repeat);
   // With few paths, all the copies of a change may be lost, so it is said again soon.
   asked.next = now - asked.urged < kSubscriptionRepeat / 4 && !has_spare_paths ? now + kSubscriptionRepeat / 8
                                                                                : node_.slow_beat_after(now);

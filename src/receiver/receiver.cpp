@@ -79,7 +79,7 @@ MonoTime Receiver::tell_placement(MonoTime now) {
   for (const auto& [id, worker] : plan->workers) {
     for (const Id replica : show().outputs.at(id).replicas) replicas.insert(replica);
   }
-  for (const Id replica : replicas) send(now, replica, Topic::kPlacement, plan->workers, Haste::kRoutine);
+  for (const Id replica : replicas) send(now, replica, Topic::kPlacement, plan->workers, Haste::kQuiet);
   return next_telling_ = slow_beat_after(now);
 }
 

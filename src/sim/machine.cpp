@@ -4,6 +4,7 @@
 #include "io/socket_port.h"
 #include "node/time_note.h"
 #include "sim/world.h"
+#include "wire/quiet.h"
 
 namespace framelock::sim {
 namespace {
@@ -140,8 +141,10 @@ void Machine::Thread::receive(Path path, Datagrams& parcel) {
   const std::size_t room = index == kControlThread ? kControlBufferBytes : kMediaBufferBytes;
   if (!machine.node_ || waiting_bytes >= room) return;
   waiting_bytes += parcel.bytes.size();
-  moderator.note_interrupt(parcel.bytes.size());
   waiting.push_back({machine.now(), path, std::move(parcel)});
+  const Bytes bytes = waiting.back().parcel.bytes;
+  if (index == kControlThread && is_quiet(bytes)) return;
+  moderator.note_interrupt(bytes.size());
   wake();
 }
 

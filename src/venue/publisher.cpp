@@ -203,7 +203,10 @@ void Publisher::announce_sources(MonoTime now) {
   if (has_twin) status.loss = loss_to_routers(now);
   announced_ = std::move(status);
   for (const Id router : routers_)
-    node_.send(now, router, Topic::kSourceStatus, announced_, is_news ? Haste::kUrgent : Haste::kRoutine);
+    node_.send(now, router, Topic::kSourceStatus, announced_,
+               is_news    ? Haste::kUrgent
+               : has_twin ? Haste::kRoutine
+                          : Haste::kQuiet);
 }
 
 double Publisher::loss_to_routers(MonoTime now) {

@@ -55,9 +55,9 @@ int Arrivals::receive(Path path, int fd, std::span<mmsghdr> messages, Stopwatch&
   if (now - looked_ > kFreshLook || (!has_rung_ && now >= doorbell_.time())) look(watch);
 
   std::size_t count = 0;
-  while (count < messages.size() && !queue.waiting.empty() && queue.waiting.top().waybill.due <= looked_) {
-    const Waiting arrival = queue.waiting.top();
-    queue.waiting.pop();
+  while (count < messages.size() && !queue.next().empty() && queue.next().top().waybill.due <= looked_) {
+    const Waiting arrival = queue.next().top();
+    queue.next().pop();
     if (had_room(queue, arrival)) {
       auto& [message, bytes] = messages[count++];
       bytes = hand_over(arrival, {message.msg_iov, message.msg_iovlen}, watch);
@@ -130,7 +130,7 @@ void Arrivals::hold(Bytes parcel) {
   const Bytes holds = parcel.last(waybill.holds * sizeof(Hold));
   whole.parcel = std::make_shared<const Buffer>(parcel.begin() + sizeof waybill, holds.begin());
   whole.bytes = whole.parcel->size();
-  auto& waiting = paths_[waybill.path].waiting;
+  auto& waiting = waybill.is_quiet ? paths_[waybill.path].quiet : paths_[waybill.path].waiting;
   if (holds.empty()) return waiting.push(std::move(whole));
 
   const auto hold_of = [&](std::size_t packet) {

@@ -43,11 +43,17 @@ class Arrivals {
   };
   struct PathQueue {
     std::priority_queue<Waiting> waiting;
+    std::priority_queue<Waiting> quiet;
     std::size_t buffer_bytes = 0;  ///< Of the node's socket.
     /// When the node took each batch, and the room that it had filled, back to the last arrival.
     std::deque<std::pair<MonoTime, std::size_t>> taken;
     std::size_t taken_bytes = 0;
     std::atomic<std::uint32_t> drops = 0;
+
+    /// The one whose packet arrives first.
+    std::priority_queue<Waiting>& next() {
+      return quiet.empty() || (!waiting.empty() && quiet.top() < waiting.top()) ? waiting : quiet;
+    }
   };
 
   UdpSocket open_socket() const;

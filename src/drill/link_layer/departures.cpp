@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "drill/emulator/timetable.h"
+#include "wire/quiet.h"
 
 namespace framelock::drill {
 namespace {
@@ -90,6 +91,8 @@ ssize_t Departures::send(Path path, int fd, const msghdr& message, Stopwatch& wa
                      .to = route->thread,
                      .packet_bytes = packet_bytes,
                      .path = path};
+  sending.waybill.is_quiet =
+      board_.threads()[thread_].lane == 0 && batch_bytes > 0 && is_quiet(Cursor(sending.batch).at(0));
   decide(sending, batch_bytes);
   if (survivors_.empty()) {
     pieces_.assign(sending.batch.begin(), sending.batch.end());
@@ -181,7 +184,7 @@ void Departures::dispatch(Sending& sending, std::span<const Survivor> parcel) {
   if (port == 0) port = board_.number(Kind::kInbox, waybill.to);
   if (!transmit(sending, static_cast<std::uint16_t>(port)))
     board_.number(Kind::kDropped) += std::ssize(parcel);
-  Doorbell(board_, waybill.to).ring_by(waybill.due);
+  if (!waybill.is_quiet) Doorbell(board_, waybill.to).ring_by(waybill.due);
 }
 
 void Departures::add_pieces(std::span<const iovec> batch, std::span<const Survivor> parcel) {

@@ -15,6 +15,7 @@ struct Waybill {
   std::uint16_t holds = 0;
   Path path = kLan;
   bool wants_line = false;  ///< It is large, and nothing that is sent later by its link can arrive sooner.
+  bool is_quiet = false;    ///< As in wire/quiet.h, so it rings no doorbell.
 };
 
 /// How long after the waybill's time a packet arrives.
