@@ -46,7 +46,7 @@ class FastestCameras {
   std::map<Id, std::vector<Answer>> known_;
 };
 
-/// What one worker carries: a venue's cameras, a receiver's outputs, or all that goes in
+/// What one port stands for: a venue's cameras, a receiver's outputs, or all that goes in
 /// and out of a router, protection included.
 double worker_mbps(Role role) { return role == Role::kVenue ? 4000 : role == Role::kReceiver ? 2000 : 8000; }
 
@@ -137,7 +137,7 @@ WorkerPlacement place_outputs(const Show& show, const NodeConfig& node, const Wo
   return place_on_workers(std::move(loads), node.workers, before);
 }
 
-std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
+std::map<Id, int> worker_ports(const Show& show, Sizing sizing) {
   std::map<Id, double> mbps;
   for (const auto& [id, camera] : show.cameras) {
     for (const Id gateway : show.sites.at(camera.venue).gateways) mbps[gateway] += camera.mbps;
@@ -162,6 +162,15 @@ std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
   std::map<Id, int> workers;
   for (const auto& [id, node] : show.nodes)
     workers[id] = std::min(with_spares(node.role, with_neighbours(show, node, fewest)), kMaxWorkers);
+  return workers;
+}
+
+/// Each further worker takes turns of its own for the same packets, so a node has one for each two ports.
+std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
+  std::map<Id, int> workers = worker_ports(show, sizing);
+  const std::map<Id, int> most =
+      sizing == Sizing::kHalfFull ? workers : worker_ports(show, Sizing::kHalfFull);
+  for (auto& [id, count] : workers) count = std::min(count, (most.at(id) + 1) / 2);
   return workers;
 }
 

@@ -27,7 +27,8 @@ struct Pins {
   std::map<Id, int> workers;                ///< By node.
   std::map<Id, std::vector<DestinationNumber>> destinations;  ///< By receiver, or the first of two twins.
   std::map<Id, std::uint64_t> added;                          ///< As in Production.
-  std::uint64_t additions = 0;  ///< How many files have added a production, this one included.
+  std::uint64_t additions = 0;    ///< How many files have added a production, this one included.
+  std::map<Id, int> spare_ports;  ///< Of each node that has any.
 
   bool operator==(const Pins&) const = default;
 };

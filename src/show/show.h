@@ -105,8 +105,11 @@ struct NodeConfig {
   ApiConfig api;                    ///< A desk's. A gateway has only its tally.
   Id twin{};  ///< The receiver that sends the other leg of this one's outputs (ST 2022-7).
   bool is_second_twin = false;
-  NmosConfig nmos;  ///< A gateway's or a receiver's.
+  NmosConfig nmos;      ///< A gateway's or a receiver's.
+  int spare_ports = 0;  ///< On each path, above its workers'.
 
+  /// The UDP ports that it has in a row on each path.
+  int port_run() const { return 1 + workers + spare_ports; }
   bool has_twin() const { return twin != Id{}; }
   /// Whether others can reach it on that path only where they have heard it from, as through NAT.
   bool dials_out(Path path) const { return path != kLan && !paths[path].address.is_set(); }
@@ -180,9 +183,9 @@ struct Output {
   bool is_on_air = false;  ///< Viewers see it, so what it shows has tally.
   std::vector<HandOff> hand_offs;
   std::vector<RecorderConfig> recorders;
-  Id leader{};  ///< The output with whose picture its own is cut, if any.
+  Id leader{};                ///< The output with whose picture its own is cut, if any.
   std::vector<Id> followers;  ///< Those that it leads.
-  bool is_iso = false;  ///< It is there to record one camera, so it cannot be cut.
+  bool is_iso = false;        ///< It is there to record one camera, so it cannot be cut.
 
   /// Its picture, its sound levels and then its data, as in Show::output_flows.
   std::vector<Id> flows() const;
