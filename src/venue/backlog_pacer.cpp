@@ -34,12 +34,19 @@ BacklogPacer::Turn BacklogPacer::turn_of(Rate rate, int workers, const SendOrder
   // One worker's frames are at most this far apart. Any before that had been sent already.
   const FrameNumber stride = 2 * workers - 1;
   const MonoTime lapses = now + (stride + 2) * rate.period();
-  const Pace fresh{std::max(order.subscription.first, frame + 1 - stride), now, lapses};
+  const Pace fresh{std::max(order.subscription.first, frame + 1 - stride), frame, now, lapses};
   Pace& pace = paces_.try_emplace(key_of(order), fresh).first->second;
-  if (frame < pace.first) pace = fresh;
+  // Frames that went for an earlier take need no turns, and a new take may be waiting for the next.
+  const bool has_passed_over = frame > pace.reached + stride && pace.kept_one_waiting != now;
+  if (frame < pace.first || has_passed_over) pace = fresh;
   const Turn turn{pace.began + time_for(rate, frame - pace.first),
                   pace.began + time_for(rate, frame + 1 - pace.first)};
-  if (turn.start <= now) pace.lapses = lapses;
+  if (turn.start <= now) {
+    pace.reached = std::max(pace.reached, frame);
+    pace.lapses = lapses;
+  } else {
+    pace.kept_one_waiting = now;
+  }
   return turn;
 }
 

@@ -35,8 +35,10 @@ class BacklogPacer {
   }
   struct Pace {
     FrameNumber first = 0;
+    FrameNumber reached = 0;  ///< The newest that has had its turn, or the first to wait for one.
     MonoTime began;
-    MonoTime lapses;  ///< Unless another frame is sent.
+    MonoTime lapses;                     ///< Unless another frame is sent.
+    MonoTime kept_one_waiting = kNever;  ///< When it last did.
   };
   std::map<Key, Pace> paces_;
 };

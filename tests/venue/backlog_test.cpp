@@ -43,6 +43,19 @@ TEST(BacklogPacer, GivesNoSecondSprintWhenTheCameraGoesOnAir) {
   EXPECT_EQ(pacer.turn_of(kRate, 1, order_of(Priority::kOnAir), 10, kStart + 60ms).start, kStart + 72ms);
 }
 
+TEST(BacklogPacer, GivesNoTurnsToFramesThatHaveGoneAlready) {
+  BacklogPacer pacer;
+  departures(pacer, 2);
+  EXPECT_EQ(pacer.turn_of(kRate, 1, order_of(Priority::kBacklog), 20, kStart + 5ms).start, kStart + 5ms);
+}
+
+TEST(BacklogPacer, PassesOverNoFrameThatIsWaiting) {
+  BacklogPacer pacer;
+  for (const FrameNumber frame : {0, 1, 2, 3, 7})
+    EXPECT_EQ(pacer.turn_of(kRate, 1, order_of(Priority::kBacklog), frame, kStart).start,
+              kStart + frame * 5ms);
+}
+
 TEST(BacklogPacer, KeepsOneProductionFromWaitingForAnother) {
   BacklogPacer pacer;
   departures(pacer, 10);

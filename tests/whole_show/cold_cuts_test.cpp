@@ -69,12 +69,12 @@ TEST(ColdCuts, AreQuickWhenOneRouterMakesNoOutputAndAReplicaDies) {
                       .events = R"({ at_s = 4, do = "kill", node = "a/r1" })"}));
 }
 
-/// Frames that are left over hide the start of its backlog. About one seed in four has such a take.
-TEST(ColdCuts, KnownBugAreAsQuickToACameraThatHasJustBeenLetGo) {
+/// Its backlog must pass over the frames that are left over. About one seed in four has such a take.
+TEST(ColdCuts, AreAsQuickToACameraThatHasJustBeenLetGo) {
   ColdShow show{.productions = R"({ name = "home", outputs = 1, delay_ms = 600 })"};
   Duration slowest{};
   for (; show.seed <= 30 && slowest < 250ms; ++show.seed) slowest = show.played().verdict.cut.max;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest, 250ms), "slowest");
+  EXPECT_LT(slowest, 250ms) << "seed " << show.seed - 1;
 }
 
 /// A take that was warm when it was offered can turn cold within so long a lead, and then has no backlog.

@@ -28,7 +28,8 @@ FrameNumber last_prompt_frame(const Command& take, Rate rate) {
 }
 
 bool ColdTakes::consider(MonoTime now, const Production& production, const CommandKey& key,
-                         const JudgedCommand& judged, const Changes& changes, Duration spread) {
+                         const JudgedCommand& judged, const Changes& changes, Duration spread,
+                         Duration warm_for) {
   const Command& command = judged.command;
   const auto* take = std::get_if<Take>(&command.action);
   // Only one router has a fallback, and it may make no output.
@@ -38,7 +39,8 @@ bool ColdTakes::consider(MonoTime now, const Production& production, const Comma
   const ShowTime time = node_.timebase().show(now);
   const Duration lead = member_.state().lead + production.slack;
   const Duration fetch = time_to_fetch(node_, now, production, changes, was_slow_itself(member_, now));
-  const FrameNumber soonest = production.first_due_from(show.rate, time + spread + fetch + lead);
+  const Duration to_come = std::max(spread + fetch - warm_for, 0ns);
+  const FrameNumber soonest = production.first_due_from(show.rate, time + to_come + lead);
   Wait wait{first_free_frame(member_.state(), command, std::max(soonest, take->not_before), take->not_after),
             judged.cold};
   const FrameNumber without_backlog = landing(judged, changes, member_.committed() + 1);

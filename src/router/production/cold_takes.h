@@ -52,9 +52,10 @@ class ColdTakes {
     return !is_burst(now) && waits_.size() < kMostWaiting && !waits_.contains(key);
   }
   /// Starts a wait if a backlog would bring this take forward, and returns whether it has. `changes` are
-  /// those that it is expected to make.
+  /// those that it is expected to make. It may have needed none `warm_for` a time, behind the take that has
+  /// now cut its camera away. Frames came meanwhile, as if it had asked for them.
   bool consider(MonoTime now, const Production& production, const CommandKey& key,
-                const JudgedCommand& judged, const Changes& changes, Duration spread);
+                const JudgedCommand& judged, const Changes& changes, Duration spread, Duration warm_for);
   void end(const CommandKey& key) { waits_.erase(key); }
   /// The first frame of the take's backlog, if it has one.
   std::optional<FrameNumber> backlog_of(const CommandKey& key) const;

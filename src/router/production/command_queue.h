@@ -26,6 +26,7 @@ struct PendingCommand {
   // The queue keeps these for its caller.
   Duration spread{};
   std::optional<MonoTime> taken_up;     ///< When it came into play.
+  std::optional<MonoTime> considered;   ///< When it first could have had a backlog.
   FrameNumber soonest_cold = kForever;  ///< The frame from which its cameras are asked for.
   int ticks_waited = 0;                 ///< For holds, since it was last offered.
 };

@@ -121,7 +121,10 @@ void PendingCommands::consider_backlog(MonoTime now, const Production& productio
     return;
   const JudgedCommand judged = judge(now, production, member_.committed() + 1, pending);
   const Changes changes = expected_changes(pending);
-  if (!cold_takes_.consider(now, production, pending.key, judged, changes, pending.spread)) return;
+  if (!pending.considered) pending.considered = now;
+  if (!cold_takes_.consider(now, production, pending.key, judged, changes, pending.spread,
+                            now - *pending.considered))
+    return;
   standby_changed_ = true;
   // Until now it has named no camera to ask for.
   if (takes_preview(pending.command))
