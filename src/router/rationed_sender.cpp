@@ -54,7 +54,7 @@ void RationedSender::allow(MonoTime now, Id receiver, const Allowance& allowance
   const ShowTime time = kit_.timebase.show(now);
   if (!(allowance.pace >= 0) || allowance.queue < 0ns || allowance.given < ShowTime{})
     return kit_.counters.add(Count::kMalformed);
-  Ration& ration = rations_[allowance.flow][receiver];
+  Ration& ration = rations_[allowance.flow].try_emplace(receiver, Ration{.sent_until = now}).first->second;
   reckon(now, ration);
   ration.allowance = allowance;
   ration.allowance.queue = std::min<Duration>(allowance.queue, kMaxDelay);
@@ -122,7 +122,9 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
   const FrameNumber longest_line = std::max<FrameNumber>(kLongestLine / period, 1);
   const double pace = ration.allowance.pace;
   if (pace == 0) ration.waiting.clear();
-  const Duration queue = std::max(ration.allowance.queue - (now - ration.given), 0ns);
+  // The wait is that of packets which have arrived. The queue has been draining since the last ones left.
+  const MonoTime fed_until = std::min(ration.given, ration.sent_until);
+  const Duration queue = std::max(ration.allowance.queue - (now - fed_until), 0ns);
   // A shorter one is over within the window, even for a frame that leaves as late as it may.
   const bool is_queue_long = pace < 1 && queue > kInHand + Allowance::kInWindow;
   if (ration.waiting.size() > 1 || (!ration.waiting.empty() && ration.debt > kSmallRepair))
@@ -172,6 +174,7 @@ MonoTime RationedSender::serve(MonoTime now, Ration& ration) {
       split_batches(transmission);
     }
     ration.debt += size;
+    ration.sent_until = std::max({ration.sent_until, now, transmission.finish_by});
     ration.idle_sheds = 0;
     sender_.add(std::move(transmission));
   }

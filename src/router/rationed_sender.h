@@ -34,6 +34,7 @@ class RationedSender {
     std::uint32_t turns_shed = 0;  ///< The allowance's count, when a frame was last shed.
     MonoTime reckoned;
     MonoTime behind_until;
+    MonoTime sent_until;
     std::map<FrameNumber, Transmission> waiting;
     std::map<FrameNumber, MonoTime> settled;  ///< When a receiver can know what it lacks of a frame.
   };
