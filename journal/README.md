@@ -154,6 +154,7 @@ The last column names what a later entry has replaced.
 | [joint-sweeps](joint-sweeps.md) | The standby, budgets, backlogs and twins swept together, and what was mended. | |
 | [last-seeds](last-seeds.md) | Seeds that the sweeps had left, and the squeeze on previews. | What was left, by [failing-seeds](failing-seeds.md) and [start-of-a-squeeze](start-of-a-squeeze.md). |
 | [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
+| [lucky-seeds](lucky-seeds.md) | Fault tests that passed only on their own seeds, and the faults that they hid. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |

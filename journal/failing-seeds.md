@@ -116,4 +116,4 @@ That was one of [four causes](bug-slow-router-at-a-wide-port.md), which are now 
 
 **A cold cut to a camera that had just been let go.** `ColdCuts.AreQuickWhenOneRouter*` began to fail, but its drill fails 13 of 40 seeds on `d0140889`, and then failed 16. A slow cut for want of a hold was suspected, wrongly.
 A run counted as flowing only while its last frame was new. When a backlog filled a hole before frames that were left over, the run grew and stopped flowing, and the take waited on. It now stays flowing, and 10 of 40 fail.
-In the two of those that were traced, left-over frames covered the whole start, so nothing showed that the gateway had heard until the backlog had passed them. A frame that comes twice could show it. That is not built.
+In the two of those that were traced, left-over frames covered the whole start, so nothing showed that the gateway had heard until the backlog had passed them. [lucky-seeds](lucky-seeds.md) has the cause and its mend.

@@ -103,4 +103,4 @@ a second 11 to 16%. A 5 ms queue into all three routers costs 7 to 18%, and 42% 
 With no slack and a port a tenth short of one copy, the test allows 59 repeats of 400. It failed when the catalogue shifted the random draws. On 24 seeds, `d0140889` has 55 to 70 (median 65), and meets the limit on 3.
 About 37 cannot fit, and the rest came while both replicas still sent. A sudden queue cuts its period short, so that period has no standing wait, and did not count as the first of two that grow.
 It now does, which holds back the standby a period sooner: from 56 to 71 (median 68) down to 52 to 64 (median 60), and from 1 seed within the limit to 9. So 15% is about the mean, and no bound.
-The rest would need the standby held back on the first sign, which a hiccup also gives. That was not tried.
+The rest would need the standby held back on the first sign, which a hiccup also gives. [lucky-seeds](lucky-seeds.md) does that.

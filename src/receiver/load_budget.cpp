@@ -70,7 +70,10 @@ bool LoadBudget::update(const LoadSample& load, double one_copy, Duration period
   if (is_smooth()) copies_ = std::min(copies_, std::max(before, Allowance::kCatchingUp));
   // Packets that go missing show that a slow period was no hiccup.
   if (has_gap_ && !steady_ && latest.burst_copies < 1) copies_ = std::min(copies_, latest.burst_copies);
-  const bool lacks_one_copy = (std::exchange(has_gap_, false) || !load.was_idle) && copies_ < 1;
+  // One more period of spare copies would take two to drain. What a hiccup has held up comes all at once.
+  const bool is_choked = load.is_sudden && load.senders.size() > 1 && latest.burst_copies < 1;
+  const bool lacks_one_copy =
+      ((std::exchange(has_gap_, false) || !load.was_idle) && copies_ < 1) || is_choked;
   is_port_short_ = is_smooth() || lacks_one_copy || ((steady_ || is_port_short_) && copies_ < 2);
   copies_ = std::clamp(copies_, is_port_short_ ? kLeastCopies : Allowance::kCatchingUp, kOpen);
   return !is_no_queue;

@@ -78,7 +78,12 @@ std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
 bool LoadControl::watch_replicas(ShowTime now, Duration period) {
   using enum ReplicaWatch::Proof;
   const Duration patience = scaled(period, 1.5 / std::min(budget_.copies(), 1.0)) + queue_;
-  return replicas_.poll(now, period, patience, budget_.is_port_short() ? kAnyPacket : kWholeFrame);
+  const bool is_full = budget_.is_port_short() || is_full_of_backlog(now);
+  return replicas_.poll(now, period, patience, is_full ? kAnyPacket : kWholeFrame);
+}
+
+bool LoadControl::is_full_of_backlog(ShowTime now) const {
+  return budget_.copies() < kRoomForTwo && replicas_.is_catching_up(now);
 }
 
 void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load) {
@@ -95,6 +100,10 @@ void LoadControl::on_load(ShowTime now, Duration period, const LoadSample& load)
   measured_ = now;
   deal_shed_turns(period);
   limited_.insert(load.senders.begin(), load.senders.end());
+  // Two senders' waits are no fault of one, so a third need not be heard from the back of the queue first.
+  if (budget_.is_port_short() && load.senders.size() > 1) {
+    for (const auto& [id, flow] : flows_) limited_.insert({flow.replicas.first, flow.replicas.standby});
+  }
   if (!budget_.is_open()) tell_until_ = now + kRetell;
   if (now >= tell_until_) limited_.clear();
 }
@@ -139,7 +148,7 @@ std::map<Id, Allowances> LoadControl::share_out(ShowTime now) const {
   const double pace = std::max(std::min(copies, Allowance::kCatchingUp), copies / 2);
   const bool is_short = budget_.is_port_short();
   const bool is_smooth = budget_.is_smooth() || copies <= Allowance::kCatchingUp;
-  const bool is_catching_up = copies < kRoomForTwo && replicas_.is_catching_up(now);
+  const bool is_catching_up = is_full_of_backlog(now);
   std::map<Id, Allowances> allowances;
   for (const auto& [id, flow] : flows_) {
     const auto [first, standby] = flow.replicas;

@@ -60,6 +60,7 @@ class LoadControl {
   void on_load(ShowTime now, Duration period, const LoadSample& load);
   void take_back_false_queue(ShowTime now, const LoadSample& load);
   bool watch_replicas(ShowTime now, Duration period);
+  bool is_full_of_backlog(ShowTime now) const;
   void deal_shed_turns(Duration period);
   bool is_in_load(const Flow& flow) const;
   double one_copy(Duration period) const;

@@ -34,20 +34,48 @@ std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
   for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size()))) time(now, batch);
   last_wait_ = !batches_.empty() && is_near(now, batches_.back()) ? batches_.back().wait() : 0ns;
   const Duration jitter = jitter_.jitter([&](Id sender) { return !is_slow(now, sender); });
-  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue + jitter;
+  const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue + jitter && !awaits_second_sender(jitter);
   if (now < period_ends_ && !is_sudden) return std::nullopt;
   period_ends_ = (now < period_ends_ + period / 2 && !is_sudden ? period_ends_ : now) + period;
   if (batches_.empty()) return std::nullopt;
+  if (is_sudden) forget_before_wait();
   std::optional<LoadSample> load;
   if (!is_near_sender_between_frames(now)) {
     load = sum_up(now, jitter);
     load->is_sudden = is_sudden;
-    was_long_ = is_sudden || load->longest > kSuddenQueue / 2 + jitter;
+    // A period may end just as a queue begins, which is no less sudden for that.
+    const bool is_long = load->longest > kSuddenQueue / 2 + jitter;
+    is_beginning_ = is_long && !was_long_ && !is_beginning_ && load->last > kSuddenQueue / 2 + jitter;
+    was_long_ = is_sudden || (is_long && !is_beginning_);
   }
   last_taken_ = batches_.back().taken;
   batches_.clear();
   read_ = 0;
   return load;
+}
+
+std::span<const LoadMeter::Batch> LoadMeter::last_to_wait() const {
+  const auto has_waited = [](const Batch& batch) { return batch.path != kLan || batch.wait() > kNoise; };
+  return {std::find_if_not(batches_.rbegin(), batches_.rend(), has_waited).base(), batches_.end()};
+}
+
+/// One sender's queue may be at its own port. So while it grows, another's packets get time to come through.
+bool LoadMeter::awaits_second_sender(Duration jitter) const {
+  const std::span<const Batch> waited = last_to_wait();
+  const auto is_anothers = [&](const Batch& batch) {
+    return batch.path == kLan && batch.sender != waited.back().sender;
+  };
+  const bool has_grown = is_beginning_ || waited.front().wait() <= kSuddenQueue;
+  return has_grown && last_wait_ <= 2 * kSuddenQueue + jitter && std::ranges::none_of(waited, is_anothers);
+}
+
+/// What came before a queue began was not spared by it, and says nothing of its rate.
+void LoadMeter::forget_before_wait() {
+  const auto first = batches_.end() - std::ssize(last_to_wait());
+  const auto has_passed = [&](const Batch& batch) { return batch.sent > first->sent; };
+  if (first == batches_.begin() || std::any_of(batches_.begin(), first, has_passed)) return;
+  last_taken_ = std::prev(first)->taken;
+  batches_.erase(batches_.begin(), first);
 }
 
 /// A queue keeps its order. So a batch that was overtaken was held up elsewhere, until the other had left.

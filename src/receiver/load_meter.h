@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "receiver/jitter_meter.h"
@@ -78,6 +79,10 @@ class LoadMeter {
     Duration before = Duration::max();
   };
 
+  /// The batches since the last from this hub that did not wait.
+  std::span<const Batch> last_to_wait() const;
+  bool awaits_second_sender(Duration jitter) const;
+  void forget_before_wait();
   void time(ShowTime now, Batch& batch);
   /// From this hub, in its order, and from a sender that is not slow.
   bool is_near(ShowTime now, const Batch& batch) const;
@@ -97,7 +102,8 @@ class LoadMeter {
   JitterMeter jitter_{kSlowFor};
   Duration last_wait_{};
   ShowTime period_ends_;
-  bool was_long_ = false;  ///< A wait in the last period.
+  bool was_long_ = false;      ///< A wait in the last period.
+  bool is_beginning_ = false;  ///< Or the first such, which had not ended with that period.
   std::map<std::pair<Id, Path>, Usual> usual_;
   ShowTime spell_ends_;
 };

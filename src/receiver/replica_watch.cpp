@@ -50,10 +50,12 @@ void ReplicaWatch::note_signs(ShowTime now, Duration patience) {
 }
 
 bool ReplicaWatch::poll(ShowTime now, Duration period, Duration patience, Proof proof) {
+  // What replicas were told during a stop may not have reached them.
+  const bool is_back = any_packet_.is_new && now - any_packet_.last > patience && is_catching_up(now);
   note_signs(now, patience);
   const bool has_stop =
       routers_.size() > 1 && now - any_packet_.last > patience && now - any_packet_.last < kCatchUpTime;
-  bool has_changed = has_stop && !is_catching_up(now);
+  bool has_changed = is_back || (has_stop && !is_catching_up(now));
   if (has_stop) catching_up_until_ = now + kCatchUpTime;
   for (auto& [id, flow] : flows_) {
     const bool is_failing =

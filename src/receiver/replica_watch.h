@@ -25,7 +25,7 @@ class ReplicaWatch {
   void on_broken_frame(Id flow);
   void forget(Id flow) { flows_.erase(flow); }
   /// Call it after reading packets. `patience` is how long a proof may take. Returns whether an answer below
-  /// has changed.
+  /// has changed, or must be told again.
   bool poll(ShowTime now, Duration period, Duration patience, Proof proof);
 
   bool is_standby_needed(Id flow) const { return flows_.at(flow).is_standby_needed; }

@@ -31,6 +31,22 @@ TEST_F(LoadMeterTest, ALongWaitInOrderIsASuddenQueue) {
   EXPECT_TRUE(take(kFirst, 101ms, 112ms).value_or(LoadSample{}).is_sudden);
 }
 
+TEST_F(LoadMeterTest, ASuddenQueueIsMeasuredFromItsStartAndWaitsForASecondSender) {
+  take(kStandby, 100500us, 100500us);
+  for (Duration arrived = 103ms; arrived < 113ms; arrived += 2ms)
+    EXPECT_FALSE(take(kFirst, 101ms, arrived).has_value());
+  const LoadSample load = take(kStandby, 102ms, 113ms).value_or(LoadSample{});
+  EXPECT_TRUE(load.is_sudden);
+  EXPECT_EQ(load.senders.size(), 2);
+  EXPECT_NEAR(load.rate, 500e3, 1);
+}
+
+TEST_F(LoadMeterTest, AQueueThatBeginsAsAPeriodEndsIsStillSudden) {
+  EXPECT_EQ(take(kFirst, 114ms, 120ms).value_or(LoadSample{}).last, 6ms);
+  take(kFirst, 114ms, 122ms);
+  EXPECT_TRUE(take(kStandby, 115ms, 124ms).value_or(LoadSample{}).is_sudden);
+}
+
 TEST_F(LoadMeterTest, ABatchThatWasOvertakenIsNoSuddenQueue) {
   EXPECT_FALSE(take(kFirst, 62ms, 112ms).has_value());
 }

@@ -56,6 +56,14 @@ TEST_F(ReplicaWatchTest, WhenBothStopTheFirstIsLeftToCatchUp) {
   EXPECT_TRUE(watch_.is_catching_up(now_));
 }
 
+TEST_F(ReplicaWatchTest, ReplicasAreToldAgainAsSoonAsAStopEnds) {
+  play(3, {});
+  watch_.on_batch(kOne, replicas_of(kOne), kOne);
+  EXPECT_TRUE(watch_.poll(now_ + 1ms, 20ms, 30ms, kWholeFrame));
+  watch_.on_batch(kOne, replicas_of(kOne), kOne);
+  EXPECT_FALSE(watch_.poll(now_ + 2ms, 20ms, 30ms, kWholeFrame));
+}
+
 TEST(ReplicaWatch, TheSilenceOfTheOnlyFirstReplicaIsNoStopOfAll) {
   ReplicaWatch watch;
   watch.on_batch(kOne, replicas_of(kOne), kOne);

@@ -1,0 +1,46 @@
+# Tests that passed by their seeds
+
+## The problem
+Any change to the media plane shifts every simulated draw. Several fault tests passed on their own seed and failed on many others, so each hid a fault of the product.
+Each scene was written as a drill file, played on many seeds, and traced on those that failed.
+
+## A cold take of a camera that has just been let go
+The drill of `ColdCuts.AreQuickWhenOneRouter*` had a cut of over 200 ms on 10 seeds of 40. The plan had been a new sign that the gateway has heard the take, such as a frame that comes twice.
+None was needed. The gateway had heard, and was holding back the first frame that the routers lacked. Its pace went by frame numbers, so it gave turns to up to 20 frames that had gone for the earlier take.
+
+| change | seeds that fail |
+| --- | --- |
+| none | 10 of 40 |
+| the pace starts again after frames that have gone | 3 of 120 |
+| and a take that turns cold as it waits counts the time for which it was warm | 2 of 200, at 215 and 241 ms |
+
+The second cause was a take of the camera on air, held behind its sender's cold take, which then cut that camera away. It allowed a whole round trip from then, though the frames were in hand.
+
+A first draft passed 80 of 80, and was wrong: it also started again after frames that were only waiting, so a backlog left almost unpaced. `WaitForAFreshFrameAtTheLatest` caught it, by a cut that was too quick.
+
+## A receiver that is cut off behind a nearly full port
+After a stop of all routers, a port with room for 1.33 copies gives standbys nothing. Two things let them send all the same, and the queue overflowed.
+
+| change | seeds of `NearlyFullPort` that fail |
+| --- | --- |
+| none | 3 of 40 |
+| the allowances, which were lost in the outage, are told again at the first packet | 1 of 40 |
+| while it catches up, any packet shows that a first replica is well. Its frames are late, so none is whole soon | 1 of 40 |
+| both | 0 of 96 |
+
+## A tenth too much, with no slack
+The test allows 59 repeats. The steady part is exact, and all the spread is in the first 0.2 s: both replicas send into a port for 0.9 copies, and each period of that takes two more to drain.
+These are the repeats of an overload of 0.4 s, of which about 8 cannot fit. Add about 32 for the test's 2 s.
+
+| change | seeds | median | worst |
+| --- | --- | --- | --- |
+| none | 24 | 28 | 33 |
+| A: a replica counts the queue as draining since it last sent, not since it was told | 24 | 26 | 31 |
+| A and B: a sudden queue of two senders that passes under one copy stops the standbys | 24 | 24 | 31 |
+| A, B and C: that also limits a router which is still at the back of the queue | 24 | 20 | 31 |
+| B, C and D: a sudden queue is measured from its start, across the end of a period, and waits for a second sender | 40 | 23 | 26 |
+| **A to D** | **40** | **19** | **25** |
+| A to D, and first replicas shed at once too | 40 | 19 | 25 |
+
+Before D, one packet from before the queue passed for a sender that it had spared, or raised its rate from 0.9 copies to 1.4. The last row gains nothing, and would let a measure alone cost a frame.
+On 40 fresh seeds the test's own scene has 42 to 58 repeats, with a median of 50. It had 52 to 64.
