@@ -45,7 +45,7 @@ class Member {
   void receive(MonoTime now, Id from, const Report& report);
   /// The last poll's save is on disk.
   void saved() { archive_.finish_save(); }
-  /// Lets a start wind the schedule back. It does nothing unless the doubt is Doubt::kAhead.
+  /// Lets a start go ahead, if its doubt `needs_only_consent`.
   void give_order() { founding_.give_order(); }
   /// Draws and saves a ticket for an era that is called for, unless it has one. It carries on meanwhile.
   void draw_ticket(std::uint64_t era);
@@ -82,6 +82,8 @@ class Member {
   /// Nothing starts until an engineer says so, or the third router comes.
   bool needs_order() const { return doubt() != Doubt::kNone; }
   Doubt doubt() const;
+  /// The router that was giving up a seat, if a start may need it since its newcomer may never have saved.
+  std::optional<Id> leaver() const;
   /// Whether it has a vote on every tick from the first uncommitted to the last closed, so that a peer may
   /// go.
   bool votes() const {

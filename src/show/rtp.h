@@ -59,6 +59,7 @@ struct RtpInput {
   std::optional<SecondLeg> second_leg;
   std::uint32_t media_clock_offset = 0;  ///< What a locked sound adds to its timestamps (RFC 7273).
   ShowTime connected_at;                 ///< When a control system last connected it, if one has.
+  bool is_half_rate = false;  ///< Each of its pictures is two of the show's frames.
 
   std::size_t legs() const { return second_leg ? 2 : 1; }
   /// The stream as it would be if it came on that leg alone.
@@ -66,10 +67,20 @@ struct RtpInput {
   bool operator==(const RtpInput&) const = default;
 };
 
+/// A camera that comes as SRT. A sidecar of its gateway decodes that, and sends the camera's RTP.
+struct SrtInput {
+  std::string url;
+  std::filesystem::path passphrase_file;
+
+  bool operator==(const SrtInput&) const = default;
+};
+
 /// A camera with a real encoder.
 struct RtpSource {
   RtpInput picture;
   std::optional<RtpInput> proxy;  ///< The encoder's second, small stream.
+  std::optional<SrtInput> srt;
+  Duration late{};  ///< Its frames are numbered as if they had been captured this much later.
 
   bool operator==(const RtpSource&) const = default;
 };

@@ -514,6 +514,26 @@ TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtUntilEachStayHasBeenC
   }
 }
 
+TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtIfNoDiskRecallsTheStayBetween) {
+  abandon(kRouters, kInB);
+  order();
+  studio.shown(studio.press(Take{to(2)}).frame);
+  stop(studio, kInB);
+  start(studio, kRouters);
+  studio.world.run_for(10s);
+  abandon({}, kRouters);
+  order();
+  const Answer take = studio.press(Take{to(1)});
+  ASSERT_EQ(take.result, Result::kAck);
+  const Names emptied{"b/r1", "b/r2", "b/r3", "a/desk", "b/desk"};
+  stop(studio, emptied);
+  for (const std::string& node : emptied) studio.cluster.disk(id_of(node)).contents = {};
+  start(studio, emptied);
+  studio.world.run_for(70s);
+  EXPECT_FALSE(studio.as_run(0, 1000));
+  EXPECT_THAT(studio.as_run(take.frame, 1000), testing::Optional(testing::SizeIs(1)));
+}
+
 TEST_F(Moves, ByAnOrderLeaveTheLogInDoubtThoughNothingThatRunsHasHeardOfTheOldRouters) {
   const Buffer version = encode(*studio.desk().version());
   stop(studio, everyone());
@@ -551,6 +571,30 @@ class MovesOffAir : public Moves {
     apply(opening += "\n[catalogue]\nrouters = [\"a/r4\", \"a/r5\", \"a/r6\"]\n");
     studio.world.run_for(12s);
     EXPECT_EQ(seats(kReservedId), kOthers);
+  }
+  /// a/r1 and a/r2 die with a cut that a/r3 lacks.
+  void lose_two_while_the_third_lags() {
+    isolate(studio, {"a/r3"}, 5s);
+    studio.world.run_for(1s);
+    const Answer take = studio.press(Take{to(2)});
+    EXPECT_EQ(take.result, Result::kAck);
+    cuts.push_back(take.frame);
+    studio.world.run_for(1s);
+    stop(studio, {"a/r1", "a/r2"});
+  }
+  /// Returns the frame of the first cut after the order.
+  FrameNumber order_away() {
+    studio.world.run_for(10s);
+    apply(on(kOthers));
+    order();
+    cuts.push_back(studio.press(Take{to(1)}).frame);
+    await_seats(kOthers);
+    return cuts.back();
+  }
+  void expect_lasting_doubt_before(FrameNumber since) {
+    studio.world.run_for(70s);
+    EXPECT_FALSE(studio.as_run(0, 1000));
+    EXPECT_THAT(studio.as_run(since, 1000), testing::Optional(testing::SizeIs(1)));
   }
 };
 
@@ -596,18 +640,8 @@ TEST_F(MovesOffAir, ByAnOrderStartFromTheOneOldRouterThatIsLeft) {
 }
 
 TEST_F(MovesOffAir, ByAnOrderFromARouterThatLaggedLeaveTheLogInDoubtUntilAnotherIsBack) {
-  isolate(studio, {"a/r3"}, 5s);
-  studio.world.run_for(1s);
-  const Answer take = studio.press(Take{to(2)});
-  ASSERT_EQ(take.result, Result::kAck);
-  cuts.push_back(take.frame);
-  studio.world.run_for(1s);
-  stop(studio, {"a/r1", "a/r2"});
-  studio.world.run_for(10s);
-  apply(on(kOthers));
-  order();
-  const FrameNumber since = cuts.emplace_back(studio.press(Take{to(1)}).frame);
-  await_seats(kOthers);
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
   EXPECT_EQ(studio.as_run(0, 1000), std::nullopt);
   EXPECT_THAT(studio.as_run(since, 1000), testing::Optional(testing::SizeIs(1)));
   restart(studio, kOthers);
@@ -618,24 +652,95 @@ TEST_F(MovesOffAir, ByAnOrderFromARouterThatLaggedLeaveTheLogInDoubtUntilAnother
   EXPECT_EQ(logged(), cuts);
 }
 
-/// The stayers have saved the claim, which voids the leaver's ticket, and the newcomer has yet to save its
-/// own.
-TEST_F(MovesOffAir, KnownBugNeedNoOrderIfThePowerAndAStayersDiskGoAsASeatChangesHands) {
-  begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
-  const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
-  for (int step = 0; step < 20'000 && !is_among(seatings.of(kHome).routers, id_of("a/r4")); ++step)
-    studio.world.run_for(1ms);
-  Disk& newcomers = studio.cluster.disk(id_of("a/r4"));
-  newcomers.holds_up_schedules = true;
-  studio.world.run_for(100ms);
-  stop(studio, everyone());
-  newcomers.crash();
-  newcomers.holds_up_schedules = false;
-  studio.cluster.disk(id_of("a/r2")).contents.schedules.clear();
+TEST_F(MovesOffAir, ByAnOrderLeaveTheLogInDoubtIfItGoesBackToEmptyDisks) {
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
+  for (const char* router : {"a/r1", "a/r2"}) studio.cluster.disk(id_of(router)).contents = {};
+  start(studio, {"a/r1", "a/r2"});
+  apply(on(kRouters));
+  await_seats(kRouters, 1min);
+  expect_lasting_doubt_before(since);
+}
+
+TEST_F(MovesOffAir, ByAnOrderLeaveTheLogInDoubtIfAnOldRouterReturnsOnABackup) {
+  Disk& disk = studio.cluster.disk(id_of("a/r1"));
+  const Disk::Contents backup = disk.contents;
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
+  disk.contents = backup;
+  disk.mark_as_copy();
+  start(studio, {"a/r1"});
+  expect_lasting_doubt_before(since);
+}
+
+TEST_F(MovesOffAir, ByAnOrderLeaveTheLogInDoubtIfTheOldRoutersLeaveTheFile) {
+  lose_two_while_the_third_lags();
+  const FrameNumber since = order_away();
+  std::string text = on(kOthers);
+  const std::string table = "[[hub.router]]\n";
+  for (std::size_t at = 0; const char* name : {"new1", "new2"})
+    text.insert(at = text.find(table, at) + table.size(), fmt::format("name = \"{}\"\n", name));
+  apply(text);
+  ASSERT_FALSE(studio.desk("b").show().nodes.contains(id_of("a/r1")));
+  expect_lasting_doubt_before(since);
+}
+
+/// The seat of a/r1 goes to a/r4.
+class SeatChange : public MovesOffAir {
+ protected:
+  Disk& disk(const std::string& router) { return studio.cluster.disk(id_of(router)); }
+  bool await_claim() {
+    begin_apply(studio, on({"a/r4", "a/r2", "a/r3"}));
+    const Seatings& seatings = machine_of(studio, "a/r3").node()->seatings();
+    const auto is_claimed = [&] { return is_among(seatings.of(kHome).routers, id_of("a/r4")); };
+    for (int step = 0; step < 20'000 && !is_claimed(); ++step) studio.world.run_for(1ms);
+    return is_claimed();
+  }
+  /// The stayers have saved the claim, which voids the leaver's ticket, and the newcomer has yet to save its
+  /// own.
+  void cut_power() {
+    ASSERT_TRUE(await_claim());
+    disk("a/r4").holds_up_schedules = true;
+    studio.world.run_for(100ms);
+    stop(studio, everyone());
+    disk("a/r4").crash();
+    disk("a/r4").holds_up_schedules = false;
+  }
+  void start_without(const std::string& router) {
+    auto nodes = everyone();
+    std::erase_if(nodes, [&](const std::string& name) { return name == router; });
+    start(studio, nodes);
+  }
+};
+
+TEST_F(SeatChange, NeedsNoOrderIfThePowerAndAStayersDiskGo) {
+  cut_power();
+  disk("a/r2").contents.schedules.clear();
   start(studio, everyone());
-  studio.world.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4"), "nothing");
-  order();
+  studio.world.run_for(4s);
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4");
+  studio.world.run_for(10s);
+  await_seats({"a/r2", "a/r3", "a/r4"});
+  expect_schedule_kept();
+}
+
+TEST_F(SeatChange, NeedsNoOrderIfThePowerGoesAndAStayerStaysOff) {
+  cut_power();
+  start_without("a/r2");
+  studio.world.run_for(10s);
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4");
+  expect_schedule_kept();
+}
+
+TEST_F(SeatChange, NamesTheLeaverIfAStartWaitsForIt) {
+  cut_power();
+  disk("a/r2").contents.schedules.clear();
+  start_without("a/r1");
+  studio.world.run_for(10s);
+  EXPECT_THAT(alarms(studio, "a/r3", "start_needs_order"), HasSubstr("a/r1 was giving up its seat"));
+  EXPECT_THAT(alarms(studio, "a/r2", "start_needs_order"), HasSubstr("a/r1 was giving up its seat"));
+  start(studio, {"a/r1"});
+  studio.world.run_for(6s);
   expect_schedule_kept();
 }
 
