@@ -158,6 +158,7 @@ The last column names what a later entry has replaced.
 | [lucky-seeds](lucky-seeds.md) | Fault tests that passed only on their own seeds, and the faults that they hid. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
+| [short-manual](short-manual.md) | What the manual keeps, what went to this journal, and what following it as typed found. | |
 | [bug-an-apply-undoes-another](bug-an-apply-undoes-another.md) | How `apply` knows which version a file was edited from, and what it would undo. | |
 | [bug-power-cut-as-a-seat-changes-hands](bug-power-cut-as-a-seat-changes-hands.md) | Why a newcomer may not save its ticket before the claim, and what it saves instead. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
