@@ -48,7 +48,10 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
   if (!report || peer == nullptr) return false;
   const bool settles = report->interval && report->interval != peer->settled &&
                        (!peer->settled || *report->interval != intervals_before(*peer->settled, 1));
-  if (settles) peer->settled = report->interval;
+  if (settles) {
+    peer->settled = report->interval;
+    peer->narrowing.add(report->paths);
+  }
 
   if (report->is_port_full) peer->port_full_until = now + kReportLife;
   peer->is_crowded = report->is_crowded;
@@ -158,6 +161,16 @@ bool PathMonitor::is_crowded(MonoTime now, Id site) const {
   return peers != nullptr && std::ranges::count_if(*peers, [&](const auto& entry) {
                                return entry.second.is_crowded && now - entry.second.heard < kReportLife;
                              }) > 1;
+}
+
+bool PathMonitor::have_narrowed(MonoTime now, Id site) const {
+  int lead = 0;
+  if (const auto* peers = lookup(sites_, site)) {
+    for (const auto& [id, peer] : *peers) {
+      if (now - peer.heard < kReportLife) lead += peer.narrowing.has_narrowed() ? 1 : -1;
+    }
+  }
+  return lead > 0;
 }
 
 void PathMonitor::report(Status& status) const {

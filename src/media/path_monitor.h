@@ -3,6 +3,7 @@
 
 #include "media/blocked_paths.h"
 #include "media/joint_trouble.h"
+#include "media/narrowing.h"
 #include "media/receiver_report.h"
 
 namespace framelock {
@@ -33,6 +34,8 @@ class PathMonitor {
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;
   /// Whether two of the site's nodes say so. One alone is covered for by the others.
   bool is_crowded(MonoTime now, Id site) const;
+  /// As Narrowing, on the way to most of the site's nodes that are sent anything.
+  bool have_narrowed(MonoTime now, Id site) const;
   void report(Status& status) const;
 
  private:
@@ -62,6 +65,7 @@ class PathMonitor {
     std::map<Path, PathTraffic> paths;
     std::optional<Interval> settled;
     JointTrouble trouble;
+    Narrowing narrowing;
     MonoTime port_full_until;
     bool is_crowded = false;
     MonoTime heard;
