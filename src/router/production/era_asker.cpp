@@ -47,7 +47,10 @@ bool EraAsker::needs_order(MonoTime now) const {
   if (usher_.is_stranded(now)) return true;
   if (!usher_.is_seated()) return false;  // The routers that have the schedule can tell.
   if (usher_.is_outdated(now)) return true;
-  const bool has_run = member_.ledger().generation.era >= first_era(node_.show().productions.at(id_).added);
+  // An era that has just been called is in doubt for a moment, and the order that called it is still
+  // repeated.
+  const std::uint64_t era = std::max(member_.papers().era, first_era(node_.show().productions.at(id_).added));
+  const bool has_run = member_.ledger().generation.era >= era;
   return member_.needs_order() && (has_run || now >= doubted_since_ + kDoubtSettles);
 }
 
