@@ -44,3 +44,22 @@ These are the repeats of an overload of 0.4 s, of which about 8 cannot fit. Add 
 
 Before D, one packet from before the queue passed for a sender that it had spared, or raised its rate from 0.9 copies to 1.4. The last row gains nothing, and would let a measure alone cost a frame.
 On 40 fresh seeds the test's own scene has 42 to 58 repeats, with a median of 50. It had 52 to 64.
+
+## Two cold takes into a squeeze that has not shown
+Seed 36 of `CutsAtTheStartOfASqueeze*` has two cold takes 26 ms apart. We kept its operators and varied only the network's draws, and it lost frames on 8 of 12.
+The paths had been 77% full for 1.2 s, with no standing queue. No report of the takes' own queue [can be in time](start-of-a-squeeze.md), so the gateway must know beforehand.
+It can: its own bursts had raised every path's longest way from 34 ms to about 40. `Narrowing` looks for that.
+
+| once paths have narrowed | draws that lose a frame |
+| --- | --- |
+| nothing | 8 of 12 |
+| backlogs may add only half to the load ("Try admitting fewer backlogs to paths that have narrowed") | 6 of 24 |
+| **cold takes that double the load go without spare protection, as they do after a queue** | **0 of 40** |
+
+Four live cameras and one backlog still overflowed the queue. A false sign, such as a route that is 5 ms longer, would also have made a cut slow.
+With the rule that was kept, it costs a small venue its spare protection for about 0.1 s while two cold takes overlap. Takes in the first second of a squeeze are not helped, since the sign takes that long: the scene still has repeats on seeds 12 and 61, of 80.
+
+## An order that kept a production off air
+`Commands.TwoEmptyDisksWaitForAnOrder` failed on 2 draws of 20. A desk repeats an order every 200 ms, and a router keeps its verdict on a start for 250. So the router with the old disk learnt the new era, was still in doubt,
+and took the next repeat as an order for another. That went round every 400 ms. A router now takes no order in an era in which it has not run until its doubt has lasted 3 s, as at a first start. 60 draws of 60 pass.
+A test that moved the order through 20 phases did not meet the race without the mend, and was not kept.

@@ -56,7 +56,10 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
   is_queueing_ = queue > 0ms;
   if (is_queueing_) last_queue_ = now;
   were_full_lately_ = congestion.were_full_lately;
-  cold_takes_ = demand.cold_takes;
+  // Paths that have narrowed may be only half full.
+  const bool is_load_doubled = 2 * static_cast<double>(demand.cold_takes) >= demand.on_air + demand.idle;
+  cold_takes_would_overflow_ =
+      demand.cold_takes > 1 && (were_full_lately_ || (congestion.have_narrowed && is_load_doubled));
   answered_queue_ = std::min(answered_queue_, queue);
 
   const bool is_a_path_clear = congestion.clear_paths > 0;

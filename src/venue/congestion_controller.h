@@ -37,9 +37,9 @@ class CongestionController {
   void update(MonoTime now, const Congestion& congestion, Demand demand, Duration round_trip);
 
   State state() const { return state_; }
-  /// Whether spare protection is left out. Paths that were lately full would overflow with several cold takes
-  /// before a report could tell of it, so it also goes for as long as those last.
-  bool is_lean() const { return state_ == State::kLean || (were_full_lately_ && cold_takes_ > 1); }
+  /// Whether spare protection is left out. Paths that were lately full, or have narrowed, would overflow with
+  /// several cold takes before a report could tell of it, so it also goes for as long as those last.
+  bool is_lean() const { return state_ == State::kLean || cold_takes_would_overflow_; }
   /// Even a lean copy has been too much, so it goes with hardly any parity.
   bool is_bare() const { return state_ == State::kLean && parity_ == LeanParity::kBare; }
   /// How many idle cameras may be sent.
@@ -79,7 +79,7 @@ class CongestionController {
   std::optional<Path> covered_;
   bool is_queueing_ = false;
   bool were_full_lately_ = false;
-  std::size_t cold_takes_ = 0;
+  bool cold_takes_would_overflow_ = false;
   Duration answered_queue_{};  ///< A queue that has not grown beyond this is draining.
 
   double on_air_at_cut_ = 0;

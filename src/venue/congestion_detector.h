@@ -13,6 +13,7 @@ struct Congestion {
   Duration queue{};               ///< The longest of those queues.
   bool is_losing = false;         ///< One of them has heavy loss.
   bool were_full_lately = false;  ///< An earlier queue, on all of them, has not long been gone.
+  bool have_narrowed = false;     ///< As in PathMonitor.
 };
 
 class CongestionDetector {

@@ -265,14 +265,13 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   round_trip = std::clamp<Duration>(round_trip, 40ms, 200ms);
   auto loads = monitor_.loads(now, site);
   if (const auto rested = hub.controller.rested_path()) loads.at(*rested) = {};
-  const Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  congestion.have_narrowed = monitor_.have_narrowed(now, site);
   hub.controller.update(now, congestion, demand, round_trip);
   if (!hub.controller.may_resend(true) || monitor_.is_crowded(now, site) || hub.has_limits ||
       hub.controller.state() == State::kLean)
     hub.last_full = now;
-  const double other_load = demand.on_air + demand.idle - static_cast<double>(demand.cold_takes);
-  admit_backlogs(hub, backlogs, monitor_.have_narrowed(now, site) ? std::optional(other_load) : std::nullopt,
-                 requests);
+  admit_backlogs(hub, backlogs, requests);
 
   hold_back(hub, excess, present, present - rate.frames_in(longest_delay));
   std::erase_if(requests, [&](const Request& request) {
@@ -301,10 +300,9 @@ std::set<Id> SubscriptionTable::backlogs_in(const std::vector<Request>& requests
   return cameras;
 }
 
-void SubscriptionTable::admit_backlogs(Hub& hub, const std::set<Id>& wanted,
-                                       std::optional<double> narrow_load, std::vector<Request>& requests) {
+void SubscriptionTable::admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests) {
   const bool has_room = hub.controller.has_room_to_spare() && !hub.has_limits;
-  hub.backlogs.update(wanted, has_room, narrow_load);
+  hub.backlogs.update(wanted, has_room);
   // Routers that hear of it stop waiting for the backlog.
   for (const Id camera : wanted) {
     if (!hub.backlogs.admits(camera) && !has_room) hub.shed_until[camera] = kForever;

@@ -76,8 +76,7 @@ class SubscriptionTable {
   static void hold_back(Hub& hub, const std::vector<Request>& excess, FrameNumber present,
                         FrameNumber oldest_due);
   std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
-  static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::optional<double> narrow_load,
-                             std::vector<Request>& requests);
+  static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests);
   int lanes_up(MonoTime now, Id site) const;
   Route route_for(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription,
                   const std::vector<Id>& peers);

@@ -79,16 +79,6 @@ TEST(BacklogGate, NeverStopsABacklogThatHasBegun) {
   EXPECT_FALSE(gate.admits(Id{4}));
 }
 
-TEST(BacklogGate, AddsHalfToTheLoadOfPathsThatHaveNarrowed) {
-  BacklogGate gate;
-  gate.update({Id{1}, Id{2}}, true, 0);
-  EXPECT_TRUE(gate.admits(Id{1}));
-  gate.update({Id{1}, Id{2}}, true, 3);
-  EXPECT_FALSE(gate.admits(Id{2}));
-  gate.update({Id{1}, Id{2}}, true, 4);
-  EXPECT_TRUE(gate.admits(Id{2}));
-}
-
 TEST(BacklogGate, AdmitsAFewAtOnce) {
   BacklogGate gate;
   std::set<Id> wanted;

@@ -81,6 +81,16 @@ TEST_F(Controlling, SeveralColdTakesGoLeanOnlyOnPathsThatWereLatelyFull) {
   EXPECT_FALSE(controller.is_lean());
 }
 
+TEST_F(Controlling, ColdTakesGoLeanOnPathsThatHaveNarrowedOnlyIfTheyDoubleTheLoad) {
+  const Congestion narrowed{.paths = 4, .clear_paths = 4, .have_narrowed = true};
+  demand = {.on_air = 4, .cold_takes = 2};
+  run_for(20ms, narrowed);
+  EXPECT_TRUE(controller.is_lean());
+  demand.idle = 1;
+  run_for(20ms, narrowed);
+  EXPECT_FALSE(controller.is_lean());
+}
+
 TEST_F(Controlling, AQueueThatLeanCopiesDoNotDrainGetsBareOnesForTheRestOfTheTrouble) {
   demand.idle = 0;
   run_for(700ms, queue_of(90ms));
