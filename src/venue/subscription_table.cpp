@@ -267,7 +267,8 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   round_trip = std::clamp<Duration>(round_trip, 40ms, 200ms);
   auto loads = monitor_.loads(now, site);
   if (const auto rested = hub.controller.rested_path()) loads.at(*rested) = {};
-  const Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  congestion.have_narrowed = monitor_.have_narrowed(now, site);
   hub.controller.update(now, congestion, demand, round_trip);
   if (!hub.controller.may_resend(true) || monitor_.is_crowded(now, site) || hub.has_limits ||
       hub.controller.state() == State::kLean)
