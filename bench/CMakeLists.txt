@@ -8,6 +8,9 @@ target_link_libraries(one_camera PRIVATE rist srt)
 add_executable(rtp_load rtp_load.cpp)
 target_include_directories(rtp_load PRIVATE ../tests)
 
+add_executable(rtp_show rtp_show/main.cpp)
+target_include_directories(rtp_show PRIVATE ../tests)
+
 add_executable(clock_contest clock/main.cpp clock/chrony.cpp)
 
 add_executable(full_logs interfaces/full_logs.cpp)
@@ -24,7 +27,7 @@ add_executable(roofline roofline.cpp)
 
 add_executable(wide_area match/wide_area.cpp)
 
-foreach(program IN ITEMS as_run_month clock_contest code_risk cold_cuts emulator_load full_logs incidents_month one_camera roofline rtp_load wide_area)
+foreach(program IN ITEMS as_run_month clock_contest code_risk cold_cuts emulator_load full_logs incidents_month one_camera roofline rtp_load rtp_show wide_area)
   target_include_directories(${program} PRIVATE .)
   target_link_libraries(${program} PRIVATE sim CLI11::CLI11)
   target_compile_definitions(${program} PRIVATE FRAMELOCK_PROGRAM="$<TARGET_FILE:framelock>")
