@@ -26,8 +26,9 @@ struct Description {
 
 /// From the output's format, since a camera's own boxes may leave out the sampling, or misstate the range.
 Description describe(const VideoFormat& format, Rate rate, Bytes codestream) {
-  Buffer scratch;
-  const Bytes boxes = rtp::jpeg_xs::with_standard_boxes(format, rate, codestream, scratch);
+  Buffer standard;
+  rtp::jpeg_xs::write_standard_boxes(format, rate, codestream, codestream.size(), standard);
+  const Bytes boxes = standard;
   Description description{
       .colour = {boxes[54], boxes[56], boxes[58], static_cast<std::uint8_t>(boxes[59] | 0x7f)}};
   append(description.coding, boxes.subspan(16, 10));

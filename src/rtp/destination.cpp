@@ -84,12 +84,15 @@ bool Destination::send(const Batch& batch) {
   return sent;
 }
 
-void Destination::play(const Playout& playout, std::span<const Bytes> layers, StampLead age) {
+void Destination::play(const Playout& playout, StampLead age) {
   if (!session_.empty() && playout.frame % rate_.frames_in(kReportInterval) == 0) send_reports(playout.frame);
   const StampLead lead = setting_.stamp == Stamping::kPlayout ? age : StampLead{};
   if (picture_)
-    return picture_->play(playout.due, playout.frame, playout.repeat, layers, playout.sequences, lead.own);
-  Bytes content = layers.empty() ? Bytes() : layers.front();
+    return picture_->play_grains(playout.due, playout.frame, playout.repeat, playout.layers,
+                                 playout.sequences, lead.own);
+  content_.clear();
+  if (!playout.layers.empty()) playout.layers.front()->copy_to(content_);
+  Bytes content = content_;
   if (std::holds_alternative<SoundFormat>(setting_.format))
     content = read_sound(content).value_or(SoundFrame{}).samples;
   level_->play(playout.due, playout.frame, content, lead);

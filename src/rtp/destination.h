@@ -36,8 +36,8 @@ class Destination {
 
   /// A picture must have left before the next is played. Sound runs on into the next period.
   bool is_ready() const { return !picture_ || !picture_->is_sending(); }
-  /// `layers` has the bytes of the playout's, which is `age` after its capture.
-  void play(const Playout& playout, std::span<const Bytes> layers, StampLead age);
+  /// The playout is `age` after its capture.
+  void play(const Playout& playout, StampLead age);
   MonoTime poll(MonoTime now) { return picture_ ? picture_->poll(now) : level_->poll(now); }
   void report(MonoTime now, Status& status) const;
 
@@ -61,6 +61,7 @@ class Destination {
   std::uint16_t source_port_ = 0;
   std::optional<Output> picture_;
   std::unique_ptr<LevelOutput> level_;
+  Buffer content_;               ///< Of the last frame of sound or data. Kept for its memory.
   std::map<Address, Way> ways_;  ///< By destination.
   std::vector<Origin> origins_;
   bool needs_sockets_ = true;

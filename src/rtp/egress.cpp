@@ -213,11 +213,6 @@ class Sender final : public ServiceLoop {
     // The show reaches this thread a moment after the workers.
     if (!is_known && show().nodes.at(self()).has_twin()) return true;
 
-    std::vector<Bytes> layers;
-    for (const GrainPtr& layer : playout.layers) {
-      layer->copy_to(copies_.at(layers.size()));
-      layers.emplace_back(copies_[layers.size()]);
-    }
     // From the show and the frame's number alone, so that twins stamp alike while a delay glides.
     const Show& in_use = show_of(stream.setting().flow);
     const framelock::Output& output = in_use.outputs.at(std::get<Id>(key.first));
@@ -226,7 +221,7 @@ class Sender final : public ServiceLoop {
       return in_use.productions.at(output.production).delay_at(show().rate, frame) +
              (playout.windows ? playout.windows->at(ahead) : output.delivery_to(self())->window);
     };
-    stream.play(playout, layers, {age(0), age(1)});
+    stream.play(playout, {age(0), age(1)});
     return true;
   }
 
@@ -277,7 +272,6 @@ class Sender final : public ServiceLoop {
   bool has_new_settings_ = false;
   std::map<Key, Destination> streams_;
   Sessions sessions_;
-  std::array<Buffer, kMaxLayers> copies_;
   std::mutex mutex_;
   std::map<Key, std::deque<Playout>> waiting_;
 };

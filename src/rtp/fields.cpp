@@ -15,7 +15,9 @@ Fields fields_of(const VideoFormat& format, Bytes picture) {
     if (first_bytes > both.size()) return {};
     fields = {both.first(first_bytes), both.subspan(first_bytes)};
   }
-  const auto fits = [&](Bytes field) { return payload_format(format.encoding).fits(format.field(), field); };
+  const auto fits = [&](Bytes field) {
+    return payload_format(format.encoding).fits(format.field(), field, field.size());
+  };
   return std::ranges::all_of(fields, fits) ? fields : Fields{};
 }
 

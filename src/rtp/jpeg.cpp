@@ -110,13 +110,13 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
   return std::nullopt;
 }
 
-bool fits(const VideoFormat& format, Bytes picture) {
-  const auto header = JpegHeader::read(picture);
+bool fits(const VideoFormat& format, Bytes head, std::size_t /*bytes*/) {
+  const auto header = JpegHeader::read(head);
   return header && header->width == format.width && header->height == format.height;
 }
 
-void pack(const VideoFormat& format, Bytes picture, Packets& packets) {
-  const JpegHeader jpeg = JpegHeader::read(picture).value();
+void pack(const VideoFormat& format, Bytes head, std::size_t bytes, Packets& packets) {
+  const JpegHeader jpeg = JpegHeader::read(head).value();
   const bool restarts = jpeg.restart_interval != 0;
   const std::size_t header_bytes = kMainBytes + (restarts ? kRestartBytes : 0);
   Buffer header(header_bytes + kTablesHeadBytes);
@@ -128,19 +128,13 @@ void pack(const VideoFormat& format, Bytes picture, Packets& packets) {
   store<4>(header, header_bytes, jpeg.tables.size());
   append(header, jpeg.tables);
 
-  const Bytes scan = picture.subspan(JpegHeader::size());
-  for (std::size_t offset = 0; offset < scan.size(); header.resize(header_bytes)) {
-    const std::size_t length = std::min(scan.size() - offset, packets.payload_bytes() - header.size());
+  const std::size_t scan_bytes = bytes - JpegHeader::size();
+  for (std::size_t offset = 0; offset < scan_bytes; header.resize(header_bytes)) {
+    const std::size_t length = std::min(scan_bytes - offset, packets.payload_bytes() - header.size());
     store<3>(header, kOffsetAt, offset);
-    packets.add(header, scan.subspan(offset, length));
+    packets.add({header, JpegHeader::size() + offset, length});
     offset += length;
   }
-}
-
-std::size_t count(const VideoFormat& /*format*/, Bytes head, std::size_t bytes, std::size_t payload_bytes) {
-  const JpegHeader jpeg = JpegHeader::read(head).value();
-  return divide_up(kTablesHeadBytes + jpeg.tables.size() + bytes - JpegHeader::size(),
-                   payload_bytes - kMainBytes - (jpeg.restart_interval != 0 ? kRestartBytes : 0));
 }
 
 void restamp(MutableBytes /*payload*/, FrameNumber /*frame*/, std::uint32_t /*sequence*/) {}
@@ -151,7 +145,7 @@ const PayloadFormat kJpegPayload{.starts_frame = starts_frame,
                                  .unpack = unpack,
                                  .fits = fits,
                                  .pack = pack,
-                                 .count = count,
+
                                  .restamp = restamp,
                                  .shows_end = shows_end,
                                  .extend = extend};

@@ -18,7 +18,9 @@ constexpr std::uint32_t kPacketCounters = (1U << kFrameShift) - 1;
 constexpr std::uint32_t kHeaderSegment = 0x7ffU << 11;
 constexpr std::uint8_t kLastByteOfCodestream = 0x11;
 
-bool fits(const VideoFormat& format, Bytes picture) { return !jpeg_xs::compare(format, picture); }
+bool fits(const VideoFormat& format, Bytes head, std::size_t /*bytes*/) {
+  return !jpeg_xs::compare(format, head);
+}
 
 bool starts_frame(Bytes payload) {
   if (payload.size() < kHeaderBytes + 8) return false;
@@ -56,19 +58,14 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
   return jpeg_xs::compare(format, picture);
 }
 
-void pack(const VideoFormat& /*format*/, Bytes picture, Packets& packets) {
+void pack(const VideoFormat& /*format*/, Bytes /*head*/, std::size_t bytes, Packets& packets) {
   std::array<std::uint8_t, kHeaderBytes> header{};
-  for (std::uint32_t index = 0; !picture.empty(); ++index) {
-    const std::size_t length = std::min(picture.size(), packets.payload_bytes() - kHeaderBytes);
-    store<4>(header, 0, kSequential | (length == picture.size() ? kLast : 0) | index);
-    packets.add(header, picture.first(length));
-    picture = picture.subspan(length);
+  for (std::size_t index = 0, start = 0; start < bytes; ++index) {
+    const std::size_t length = std::min(bytes - start, packets.payload_bytes() - kHeaderBytes);
+    store<4>(header, 0, kSequential | (start + length == bytes ? kLast : 0) | index);
+    packets.add({header, start, length});
+    start += length;
   }
-}
-
-std::size_t count(const VideoFormat& /*format*/, Bytes /*head*/, std::size_t bytes,
-                  std::size_t payload_bytes) {
-  return divide_up(bytes, payload_bytes - kHeaderBytes);
 }
 
 void restamp(MutableBytes payload, FrameNumber frame, std::uint32_t /*sequence*/) {
@@ -90,7 +87,7 @@ const PayloadFormat kJpegXsPayload{.starts_frame = starts_frame,
                                    .unpack = unpack,
                                    .fits = fits,
                                    .pack = pack,
-                                   .count = count,
+
                                    .restamp = restamp,
                                    .may_end_frame = may_end_frame,
                                    .extend = extend,

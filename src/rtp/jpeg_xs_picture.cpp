@@ -83,11 +83,11 @@ void append_box_head(Buffer& boxes, std::size_t length, std::uint32_t type) {
 }
 
 /// The two boxes that a video support box must begin with.
-void append_video_support(Buffer& boxes, const VideoFormat& format, Rate rate, const Parts& parts) {
+void append_video_support(Buffer& boxes, const VideoFormat& format, Rate rate, const Parts& parts,
+                          std::size_t codestream_bytes) {
   constexpr std::array kStructures{0, 3, 1, 2};  // By Sampling.
   constexpr int kValid = 0x8000;
-  const double mbps =
-      static_cast<double>(parts.codestream.size()) * format.fields() * 8e-6 * rate.per_second();
+  const double mbps = static_cast<double>(codestream_bytes) * format.fields() * 8e-6 * rate.per_second();
   append_box_head(boxes, kVideoInformationBytes, kVideoInformationBox);
   append_number<4>(boxes, std::lround(std::ceil(mbps)));
   // Progressive or top field first, and over 1.001 or over 1.
@@ -143,24 +143,22 @@ Mismatch compare(const VideoFormat& format, Bytes picture) {
 
 std::size_t box_bytes(Bytes picture) { return picture.size() - split(picture).codestream.size(); }
 
-Bytes with_standard_boxes(const VideoFormat& format, Rate rate, Bytes picture, Buffer& scratch) {
-  const Parts parts = split(picture);
-  scratch.clear();
-  append_box_head(scratch, kVideoSupportBytes, kVideoSupportBox);
+void write_standard_boxes(const VideoFormat& format, Rate rate, Bytes head, std::size_t bytes,
+                          Buffer& boxes) {
+  const Parts parts = split(head);
+  boxes.clear();
+  append_box_head(boxes, kVideoSupportBytes, kVideoSupportBox);
   if (parts.video_support.empty()) {
-    append_video_support(scratch, format, rate, parts);
+    append_video_support(boxes, format, rate, parts, bytes - box_bytes(head));
   } else {
-    append(scratch, parts.video_support.first(kVideoSupportBytes).subspan(kBoxHeadBytes));
+    append(boxes, parts.video_support.first(kVideoSupportBytes).subspan(kBoxHeadBytes));
   }
-  append_box_head(scratch, kColourBytes, kColourBox);
+  append_box_head(boxes, kColourBytes, kColourBox);
   if (parts.colour.empty()) {
-    append_colour(scratch, format);
+    append_colour(boxes, format);
   } else {
-    append(scratch, parts.colour.first(kColourBytes).subspan(kBoxHeadBytes));
+    append(boxes, parts.colour.first(kColourBytes).subspan(kBoxHeadBytes));
   }
-  if (std::ranges::equal(scratch, picture.first(picture.size() - parts.codestream.size()))) return picture;
-  append(scratch, parts.codestream);
-  return scratch;
 }
 
 }  // namespace framelock::rtp::jpeg_xs

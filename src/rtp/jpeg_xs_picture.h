@@ -22,8 +22,8 @@ Mismatch compare(const VideoFormat& format, Bytes picture);
 std::size_t box_bytes(Bytes picture);
 
 /// A stream's boxes must keep one layout (RFC 9134, section 4.4), whichever camera is on air. This is the
-/// least one: a video support box of 42 bytes, and a colour box of 18. Returns `picture` if that is how it
-/// begins, and otherwise makes a picture in `scratch`. The picture must have the format.
-Bytes with_standard_boxes(const VideoFormat& format, Rate rate, Bytes picture, Buffer& scratch);
+/// least one: a video support box of 42 bytes, and a colour box of 18. They replace `boxes`. The picture
+/// must have the format, that many `bytes`, and all its headers in `head`.
+void write_standard_boxes(const VideoFormat& format, Rate rate, Bytes head, std::size_t bytes, Buffer& boxes);
 
 }  // namespace framelock::rtp::jpeg_xs

@@ -6,7 +6,7 @@
 #include "media/observer.h"
 #include "rtp/output_counts.h"
 #include "rtp/pacer.h"
-#include "rtp/payload.h"
+#include "rtp/packed_picture.h"
 #include "show/rtp.h"
 #include "wire/port.h"
 
@@ -44,6 +44,9 @@ class Output {
   /// `stamp_lead` after its capture.
   void play(MonoTime start, FrameNumber frame, bool repeat, std::span<const Bytes> pictures,
             const std::optional<PerLayer>& sequences = {}, Duration stamp_lead = {});
+  /// The same with no copy. It holds the pictures until it has others.
+  void play_grains(MonoTime start, FrameNumber frame, bool repeat, std::span<const GrainPtr> pictures,
+                   const std::optional<PerLayer>& sequences, Duration stamp_lead);
   /// Sends at most one burst of each layer, so that none leaves on an old reading of the clock. Returns when
   /// the next is due.
   MonoTime poll(MonoTime now);
@@ -58,25 +61,25 @@ class Output {
   struct Layer {
     Address destination;
     std::uint32_t ssrc = 0;
-    Packets packets;
+    PackedPicture packets;
+    PackedPicture offered;  ///< Empty, but while `pack` finds out whether all the layers fit.
     Pacer pacer;
 
     std::uint32_t sequence = 0;  ///< Of the frame's first packet.
     std::uint32_t next_sequence = 0;
     std::size_t unsent = 0;
-    std::size_t first_field_packets = 0;  ///< All of them, in progressive video.
 
     std::size_t next_packet() const { return packets.count() - unsent; }
-    bool is_in_second_field() const { return next_packet() >= first_field_packets; }
+    bool is_in_second_field() const { return next_packet() >= packets.first_field_count(); }
     /// The pacer spreads one field at a time.
     std::size_t next_in_field() const {
-      return next_packet() - (is_in_second_field() ? first_field_packets : 0);
+      return next_packet() - (is_in_second_field() ? packets.first_field_count() : 0);
     }
   };
   enum class Showing : std::uint8_t { kNothing, kBlack, kPictures };
 
-  bool fit(std::span<const Bytes> pictures) const;
-  void pack(std::span<const Bytes> pictures, Showing showing);
+  /// False, and it keeps the last pictures, unless all of these fit.
+  bool pack(std::span<const GrainPtr> pictures, Showing showing);
   void send_burst(MonoTime now, Layer& layer);
   void drop_frame(MonoTime now);
 

@@ -65,15 +65,16 @@ std::optional<std::uint64_t> Packet::ntp(int id) const {
 }
 
 void append_header(Buffer& datagram, const Header& header, bool marks_repeat) {
-  datagram.push_back(kVersion2 | (marks_repeat ? kHasExtension : 0));
-  datagram.push_back(header.payload_type | (header.marker ? kMarker : 0));
-  append_number<2>(datagram, header.sequence);
-  append_number<4>(datagram, header.timestamp);
-  append_number<4>(datagram, header.ssrc);
-  if (!marks_repeat) return;
-  append_number<2>(datagram, kOneByteProfile);
-  append_number<2>(datagram, 1);
-  append_number<4>(datagram, kRepeatExtension << 28 | 1 << 16);
+  std::array<std::uint8_t, kMarkedHeaderBytes> bytes{};
+  bytes[0] = kVersion2 | (marks_repeat ? kHasExtension : 0);
+  bytes[1] = header.payload_type | (header.marker ? kMarker : 0);
+  store<2>(bytes, 2, header.sequence);
+  store<4>(bytes, 4, header.timestamp);
+  store<4>(bytes, 8, header.ssrc);
+  store<2>(bytes, 12, kOneByteProfile);
+  store<2>(bytes, 14, 1);
+  store<4>(bytes, 16, kRepeatExtension << 28 | 1 << 16);
+  append(datagram, Bytes(bytes).first(marks_repeat ? kMarkedHeaderBytes : kFixedHeaderBytes));
 }
 
 }  // namespace framelock::rtp

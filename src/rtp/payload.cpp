@@ -26,19 +26,16 @@ std::optional<std::string_view> long_gop_name(Payloads payloads) {
 
 }  // namespace
 
-void Packets::add(Bytes payload_header, Bytes data) {
-  append(bytes_, payload_header);
-  append(bytes_, data);
-  starts_.push_back(bytes_.size());
+void Packets::add(const Payload& payload) {
+  entries_.push_back({static_cast<std::uint32_t>(headers_.size()), static_cast<std::uint32_t>(payload.start),
+                      static_cast<std::uint16_t>(payload.header.size()),
+                      static_cast<std::uint16_t>(payload.length)});
+  append(headers_, payload.header);
 }
 
 void Packets::clear() {
-  bytes_.clear();
-  starts_.resize(1);
-}
-
-MutableBytes Packets::operator[](std::size_t index) {
-  return MutableBytes(bytes_).subspan(starts_[index], starts_[index + 1] - starts_[index]);
+  headers_.clear();
+  entries_.clear();
 }
 
 const PayloadFormat& payload_format(Encoding encoding) {

@@ -20,26 +20,45 @@ inline constexpr const char* kInterlaced = "sends interlaced video, but is set t
 
 inline std::size_t divide_up(std::size_t whole, std::size_t part) { return (whole + part - 1) / part; }
 
-/// The payloads of one picture's packets. Each leaves room for the mark, so a repeat has as many.
+/// How a picture is cut into payloads. Each leaves room for the mark, so a repeat has as many.
 class Packets {
  public:
+  /// A payload header, and then `length` bytes of the picture from `start`.
+  struct Payload {
+    Bytes header;
+    std::size_t start = 0;
+    std::size_t length = 0;
+
+    std::size_t bytes() const { return header.size() + length; }
+  };
+
   explicit Packets(std::size_t packet_bytes) : payload_bytes_(packet_bytes - kMarkedHeaderBytes) {}
 
   /// The most that one packet holds, payload header included.
   std::size_t payload_bytes() const { return payload_bytes_; }
-  void add(Bytes payload_header, Bytes data);
+  void add(const Payload& payload);
   void clear();
 
-  std::size_t count() const { return starts_.size() - 1; }
-  MutableBytes operator[](std::size_t index);
+  std::size_t count() const { return entries_.size(); }
+  Payload operator[](std::size_t index) const {
+    const Entry& entry = entries_[index];
+    return {Bytes(headers_).subspan(entry.header_start, entry.header_bytes), entry.start, entry.length};
+  }
 
  private:
+  struct Entry {
+    std::uint32_t header_start;
+    std::uint32_t start;
+    std::uint16_t header_bytes;
+    std::uint16_t length;
+  };
+
   std::size_t payload_bytes_;
-  Buffer bytes_;
-  std::vector<std::size_t> starts_{0};
+  Buffer headers_;
+  std::vector<Entry> entries_;
 };
 
-/// Stateless. H.264 only comes in, and so has no `fits`, `pack`, `count` or `restamp`. Interlaced video is
+/// Stateless. H.264 only comes in, and so has no `fits`, `pack` or `restamp`. Interlaced video is
 /// sent field by field, so there a frame or a picture means one field (rtp/fields.h).
 struct PayloadFormat {
   /// Whether this is a frame's first payload. It is strict enough to tell the encodings apart.
@@ -47,11 +66,10 @@ struct PayloadFormat {
   /// Replaces `picture`. The payloads have no gap, and the first starts a frame. This `format` is the
   /// camera's, where the others' is that of a field.
   Mismatch (*unpack)(const VideoFormat& format, Payloads payloads, Buffer& picture);
-  bool (*fits)(const VideoFormat& format, Bytes picture);
+  /// Of a picture of that many `bytes`, which begins with `head`. False unless all its headers are in that.
+  bool (*fits)(const VideoFormat& format, Bytes head, std::size_t bytes);
   /// Takes only a picture that fits.
-  void (*pack)(const VideoFormat& format, Bytes picture, Packets& packets);
-  /// How many packets `pack` makes of a picture of that many `bytes`, whose headers are in `head`.
-  std::size_t (*count)(const VideoFormat& format, Bytes head, std::size_t bytes, std::size_t payload_bytes);
+  void (*pack)(const VideoFormat& format, Bytes head, std::size_t bytes, Packets& packets);
   /// Rewrites what a payload header says of its place in the stream.
   void (*restamp)(MutableBytes payload, FrameNumber frame, std::uint32_t sequence);
   /// Whether a payload holds none of the picture.

@@ -59,7 +59,9 @@ bool starts_frame(Bytes payload) {
   return first && first->line <= (first->second_field ? 1 : 0) && first->pixel == 0;
 }
 
-bool fits(const VideoFormat& format, Bytes picture) { return picture.size() == format.raw_bytes(); }
+bool fits(const VideoFormat& format, Bytes /*head*/, std::size_t bytes) {
+  return bytes == format.raw_bytes();
+}
 
 void extend(const VideoFormat& /*format*/, Bytes payload, Buffer& picture) {
   const std::size_t start = data_start(payload).value_or(0);
@@ -93,7 +95,7 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
       data += segment.length;
     }
   }
-  const bool has_size = fits(format.field(), picture);
+  const bool has_size = fits(format.field(), {}, picture.size());
   if (has_size && (in_place || in_place_in_frame)) return std::nullopt;
   return fmt::format("sends {} lines of {} bytes{}, but is set to {}, which has {} lines of {} bytes{}",
                      lines, picture.size() / std::max<std::size_t>(lines, 1),
@@ -118,29 +120,23 @@ RawLayout layout_of(const VideoFormat& format, std::size_t payload_bytes) {
           std::clamp<std::size_t>(room / (line_bytes + kSegmentHeaderBytes), 1, kMostSegments)};
 }
 
-std::size_t count(const VideoFormat& format, Bytes /*head*/, std::size_t /*bytes*/,
-                  std::size_t payload_bytes) {
-  const auto [share_bytes, segments] = layout_of(format, payload_bytes);
-  return divide_up(format.height * divide_up(format.line_bytes(), share_bytes), segments);
-}
-
-void pack(const VideoFormat& format, Bytes picture, Packets& packets) {
+void pack(const VideoFormat& format, Bytes /*head*/, std::size_t bytes, Packets& packets) {
   const PixelGroup group = format.pixel_group();
   const std::size_t line_bytes = format.line_bytes();
   const auto [share_bytes, segments] = layout_of(format, packets.payload_bytes());
   std::array<std::uint8_t, kSequenceBytes + kMostSegments * kSegmentHeaderBytes> header{};
-  for (std::size_t start = 0, end = 0; start < picture.size(); start = end) {
+  for (std::size_t start = 0, end = 0; start < bytes; start = end) {
     std::size_t at = kSequenceBytes;
-    for (std::size_t left = segments; left > 0 && end < picture.size(); --left, at += kSegmentHeaderBytes) {
+    for (std::size_t left = segments; left > 0 && end < bytes; --left, at += kSegmentHeaderBytes) {
       const std::size_t offset = end % line_bytes;
       const std::size_t length = std::min(share_bytes, line_bytes - offset);
-      const bool more = left > 1 && end + length < picture.size();
+      const bool more = left > 1 && end + length < bytes;
       store<2>(header, at, length);
       store<2>(header, at + 2, end / line_bytes);
       store<2>(header, at + 4, (more ? kTopBit : 0) | offset / group.bytes * group.pixels);
       end += length;
     }
-    packets.add(Bytes(header).first(at), picture.subspan(start, end - start));
+    packets.add({Bytes(header).first(at), start, end - start});
   }
 }
 
@@ -162,7 +158,7 @@ const PayloadFormat kRawPayload{.starts_frame = starts_frame,
                                 .unpack = unpack,
                                 .fits = fits,
                                 .pack = pack,
-                                .count = count,
+
                                 .restamp = restamp,
                                 .is_blank = is_blank,
                                 .extend = extend,

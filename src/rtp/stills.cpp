@@ -17,7 +17,8 @@ namespace {
 /// It is sent as it stands, for decoders that take only what one encoder makes.
 Buffer checked_codestream(Buffer file, const VideoFormat& format) {
   const bool is_whole = file.size() > 2 && load<2>(file, file.size() - 2) == jpeg_xs::kEndOfCodestream;
-  if (format.encoding != Encoding::kJpegXs || !is_whole || !kJpegXsPayload.fits(format.field(), file))
+  if (format.encoding != Encoding::kJpegXs || !is_whole ||
+      !kJpegXsPayload.fits(format.field(), file, file.size()))
     throw std::invalid_argument(fmt::format("it is not one whole JPEG XS {} for {}",
                                             format.interlaced ? "field" : "picture", format.to_string()));
   return still_picture(format, std::move(file));

@@ -26,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   if (views.empty() || !payload.starts_frame(views[0])) {
     rtp::identify_stranger(format.encoding, views);
-  } else if (!payload.unpack(format, views, picture) && !payload.fits(format, picture)) {
+  } else if (!payload.unpack(format, views, picture) && !payload.fits(format, picture, picture.size())) {
     std::abort();
   }
   return 0;

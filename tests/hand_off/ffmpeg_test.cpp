@@ -89,7 +89,8 @@ TEST_F(ReadByFfmpeg, JpegXsAndEveryChannelComeOutOfTheTransportStreamBitForBit) 
         const Buffer field =
             rtp::jpeg_xs::encode_flat(format.field(), {number, picture.empty() ? 99 : 50, 128});
         rtp::append(expected[0], field);
-        rtp::jpeg_xs::with_standard_boxes(format, rate, field, boxed);
+        rtp::jpeg_xs::write_standard_boxes(format, rate, field, field.size(), boxed);
+        rtp::append(boxed, Bytes(field).subspan(rtp::jpeg_xs::box_bytes(field)));
       }
       const std::size_t samples = samples_in(rate, number);
       const Frame frame{number * period_of(rate),
