@@ -124,7 +124,7 @@ MonoTime Output::poll(MonoTime now) {
   }
   MonoTime next = kNever;
   for (Layer& layer : layers_) {
-    if (layer.unsent > 0 && layer.pacer.due(layer.next_in_field()) <= now) send_burst(now, layer);
+    if (layer.unsent > 0) send_burst(now, layer);
     if (layer.unsent > 0) next = std::min(next, std::max(now, layer.pacer.due(layer.next_in_field())));
   }
   if (!is_sending()) {
@@ -141,9 +141,10 @@ void Output::drop_frame(MonoTime now) {
 
 void Output::send_burst(MonoTime now, Layer& layer) {
   const std::size_t first = layer.next_packet();
+  const std::size_t limit = first + layer.pacer.burst(now, layer.next_in_field());
+  if (limit == first) return;
   const int field = layer.is_in_second_field() ? 1 : 0;
   const std::size_t field_end = field == 0 ? layer.packets.first_field_count() : layer.packets.count();
-  const std::size_t limit = std::min(field_end, first + Pacer::kBurstPackets);
   const std::size_t size = layer.packets.payload_bytes(first);
   // A batch's packets have one size, except that the last may be shorter.
   std::size_t end = first + 1;

@@ -32,16 +32,30 @@ MonoTime Pacer::due(std::size_t packet) const {
                     turn(packet) + scaled(period_, kLongestHold));
 }
 
+std::size_t Pacer::burst(MonoTime now, std::size_t packet) const {
+  const std::size_t whole = std::min(kBurstPackets, packets_ - packet);
+  if (due(packet) <= now) return whole;
+  if (now < start_) return 0;
+  const double turns =
+      to_seconds(now - start_) / to_seconds(period_) / kSpread * static_cast<double>(packets_);
+  const double allowed = std::min(turns + kBurstPackets - static_cast<double>(packet),
+                                  kBucketPackets - kMarginPackets - level(now));
+  return 2 * allowed >= kBurstPackets ? std::min(whole, static_cast<std::size_t>(allowed)) : 0;
+}
+
+double Pacer::level(MonoTime now) const {
+  return std::max(0.0, level_ - to_seconds(now - level_at_) / to_seconds(drain_time(1)));
+}
+
 MonoTime Pacer::deadline(std::size_t packet) const {
   return std::min(turn(packet) + period_ / 2, start_ + period_ + period_ / 4);
 }
 
 bool Pacer::note_sent(MonoTime now, std::size_t packets) {
-  const double drained = to_seconds(now - level_at_) / to_seconds(drain_time(1));
-  const double level = std::max(0.0, level_ - drained) + static_cast<double>(packets);
-  level_ = std::min(level, kBucketPackets);
+  const double reached = level(now) + static_cast<double>(packets);
+  level_ = std::min(reached, kBucketPackets);
   level_at_ = now;
-  return level <= kBucketPackets;
+  return reached <= kBucketPackets;
 }
 
 }  // namespace framelock::rtp

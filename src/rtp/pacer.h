@@ -25,6 +25,10 @@ class Pacer {
   void start_frame(MonoTime start, std::size_t packets);
   /// When the burst that begins with this packet should leave.
   MonoTime due(std::size_t packet) const;
+  /// How many packets from this one may leave now. Before a burst is due, half of it or more may go, if they
+  /// are no further ahead of their turns than a burst's last. So all of a thread's streams fall in with its
+  /// quickest.
+  std::size_t burst(MonoTime now, std::size_t packet) const;
   /// After this the packet must not leave: half a period after its turn, or a quarter after its frame's end.
   MonoTime deadline(std::size_t packet) const;
   /// False if the packets overfilled the bucket.
@@ -32,6 +36,7 @@ class Pacer {
 
  private:
   MonoTime turn(std::size_t packet) const;
+  double level(MonoTime now) const;
   /// The time in which the bucket loses that many.
   Duration drain_time(double packets) const;
 
