@@ -231,7 +231,7 @@ class Monitor {
         input_("", rtp::Input::Use::kPicture, {.format = rtp::kXs}, kRate,
                [=, this](const rtp::Picture& picture) {
                  if (picture.frame >= first && picture.frame < end &&
-                     std::ranges::equal(picture.bytes, pictures_.of(picture.frame)))
+                     std::ranges::equal(picture.bytes(), pictures_.of(picture.frame)))
                    right.post(arrival_ - kRate.capture(picture.frame));
                }) {
     loop_.watch(socket_.fd(), [this] {

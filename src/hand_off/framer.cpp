@@ -84,9 +84,10 @@ void Framer::take_field(std::size_t layer, const rtp::Frame& field) {
   Lane& lane = lanes_[layer];
   const VideoFormat& format = streams_.layers[layer].format;
   const rtp::PayloadFormat& payload = rtp::payload_format(format.encoding);
+  Pieces pieces;
+  if (field.state != rtp::Frame::State::kWhole || payload.unpack(format, field.payloads, pieces)) return;
   Picture picture(format.fields());
-  if (field.state != rtp::Frame::State::kWhole || payload.unpack(format, field.payloads, picture.back()))
-    return;
+  picture.back() = pieces.copy();
   Ticks time = time_of(lane, field.arrival, static_cast<std::uint32_t>(field.timestamp * kTicksPerVideoTick));
   if (format.interlaced) {
     if (!payload.is_second_field(field.payloads.front())) {

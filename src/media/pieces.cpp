@@ -30,16 +30,19 @@ Bytes Pieces::first(std::size_t count) const {
   count = std::min(count, size_);
   if (count == 0) return {};
   if (parts_.front().size() >= count) return parts_.front().first(count);
-  if (!start_ || start_->size() < count) {
-    Buffer start;
-    start.reserve(count);
-    for (auto part = parts_.begin(); start.size() < count; ++part) {
-      const Bytes wanted = part->first(std::min(part->size(), count - start.size()));
-      start.insert(start.end(), wanted.begin(), wanted.end());
-    }
-    start_ = std::make_shared<const Buffer>(std::move(start));
-  }
+  if (!start_ || start_->size() < count) start_ = std::make_shared<const Buffer>(copy(count));
   return Bytes(*start_).first(count);
+}
+
+Buffer Pieces::copy(std::size_t most) const {
+  const std::size_t count = std::min(most, size_);
+  Buffer bytes;
+  bytes.reserve(count);
+  for (auto part = parts_.begin(); bytes.size() < count; ++part) {
+    const Bytes wanted = part->first(std::min(part->size(), count - bytes.size()));
+    bytes.insert(bytes.end(), wanted.begin(), wanted.end());
+  }
+  return bytes;
 }
 
 std::uint32_t Pieces::checksum() const {

@@ -29,6 +29,7 @@ class Pieces {
   /// and are good until more are asked for.
   Bytes first(std::size_t count) const;
   Bytes joined() const { return first(size_); }
+  Buffer copy(std::size_t most = SIZE_MAX) const;
   /// Of the bytes alone, however they are cut up.
   std::uint32_t checksum() const;
 

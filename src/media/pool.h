@@ -98,6 +98,12 @@ class Symbols {
   std::uint8_t* add() {
     return place_ < SymbolPool::kPageSymbols || add_page() ? pool_->symbol_at(last_, place_++) : nullptr;
   }
+  /// The room of a whole page of them, for bytes that are not symbols yet. Empty at the pool's limit.
+  MutableBytes add_whole_page() {
+    if (!add_page()) return {};
+    place_ = SymbolPool::kPageSymbols;
+    return {pool_->symbol_at(last_, 0), pool_->page_bytes()};
+  }
   /// Fetches the room that the `add` after next is likely to give.
   void prefetch_ahead() const;
   /// Takes back the last `add`.

@@ -38,8 +38,8 @@ class Maker final : public rtp::ServiceLoop {
 
   void post(Id camera, const VideoFormat& format, const rtp::Picture& picture) {
     // JPEG XS gets a card, which needs only the number.
-    const Bytes bytes = format.encoding == Encoding::kJpegXs ? Bytes() : picture.bytes;
-    Job job{camera, format, picture.frame, {bytes.begin(), bytes.end()}, picture.packets};
+    Buffer bytes = format.encoding == Encoding::kJpegXs ? Buffer() : picture.pieces.copy();
+    Job job{camera, format, picture.frame, std::move(bytes), picture.packets};
     const auto is_sibling = [&](const Job& other) { return other.camera == camera; };
     const std::scoped_lock lock(mutex_);
     if (std::count_if(jobs_.begin(), jobs_.end(), is_sibling) >= most_waiting_) {
@@ -88,7 +88,7 @@ class Maker final : public rtp::ServiceLoop {
     }
     ++stream->fruitless;
     const auto sink = [&](FrameNumber frame, const Tile& tile) { deliver(*stream, frame, tile); };
-    if (!stream->shrinker->shrink({job->frame, job->bytes, job->packets}, sink)) ++undecodable_;
+    if (!stream->shrinker->shrink({job->frame, Pieces(job->bytes), job->packets}, sink)) ++undecodable_;
     return now;
   }
 
@@ -184,7 +184,7 @@ void Proxies::offer(const Camera& camera, const rtp::Picture& picture) {
   if (!intake_.is_wanted(camera.proxy)) return;
   const VideoFormat format = source_format(camera).value();
   if (format.encoding == Encoding::kJpeg && format.width <= kWidestProxy) {
-    intake_.deliver(camera.proxy, picture.frame, picture.bytes);
+    intake_.deliver(camera.proxy, picture.frame, picture.bytes());
   } else if (auto* const maker = static_cast<Maker*>(thread_for(camera.id))) {
     maker->post(camera.id, format, picture);
   }

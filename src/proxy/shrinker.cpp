@@ -25,7 +25,7 @@ class JpegShrinker final : public Shrinker {
   }
 
   bool shrink(const rtp::Picture& picture, const Sink& sink) override {
-    if (tjDecompress2(decoder_.get(), picture.bytes.data(), picture.bytes.size(), pixels_.data(),
+    if (tjDecompress2(decoder_.get(), picture.bytes().data(), picture.bytes().size(), pixels_.data(),
                       layout_.width, 0, layout_.height, TJPF_RGB,
                       TJFLAG_FASTUPSAMPLE | TJFLAG_STOPONWARNING) != 0 ||
         !scaler_.scale({layout_, {pixels_.data()}, {3 * layout_.width}})) {
@@ -68,7 +68,7 @@ class RawShrinker final : public Shrinker {
     for (int plane = 0; plane < 3; ++plane) {
       std::uint8_t* sample = samples_[plane].data();
       for (int y = 0; y < planes_.layout.height; ++y) {
-        const Bytes line = picture.bytes.subspan(format_.line_bytes() * y * step_);
+        const Bytes line = picture.bytes().subspan(format_.line_bytes() * y * step_);
         // A sample's top 8 bits, which may lie across two bytes.
         for (const std::uint32_t bit : bits_[plane]) {
           *sample++ = (line[bit / 8] << 8 | line[(bit + 7) / 8]) >> (8 - bit % 8);
@@ -110,8 +110,8 @@ class H264Shrinker final : public Shrinker {
     // Otherwise the decoder would patch the hole with older pictures, and so mix instants.
     if (std::exchange(next_sequence_, picture.packets.end) != picture.packets.first)
       avcodec_flush_buffers(decoder_.get());
-    if (av_new_packet(packet_.get(), static_cast<int>(picture.bytes.size())) != 0) return false;
-    std::copy(picture.bytes.begin(), picture.bytes.end(), packet_->data);
+    if (av_new_packet(packet_.get(), static_cast<int>(picture.bytes().size())) != 0) return false;
+    std::copy(picture.bytes().begin(), picture.bytes().end(), packet_->data);
     packet_->pts = picture.frame;
     const bool taken = avcodec_send_packet(decoder_.get(), packet_.get()) == 0;
     av_packet_unref(packet_.get());

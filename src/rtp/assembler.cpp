@@ -21,12 +21,14 @@ bool reaches(SequenceRange range, std::uint16_t sequence) {
 
 }  // namespace
 
-Assembler::Assembler(Encoding encoding, Duration period, int ntp_extension, Sink sink, Follower follower)
+Assembler::Assembler(Encoding encoding, Duration period, int ntp_extension, Sink sink, Follower follower,
+                     std::shared_ptr<SymbolPool> pool)
     : format_(payload_format(encoding)),
       period_(period),
       ntp_extension_(ntp_extension),
       sink_(std::move(sink)),
-      follower_(std::move(follower)) {}
+      follower_(std::move(follower)),
+      pool_(std::move(pool)) {}
 
 bool Assembler::add(MonoTime now, const Packet& packet) {
   if (!is_picture(now, packet)) {
@@ -35,13 +37,16 @@ bool Assembler::add(MonoTime now, const Packet& packet) {
   }
   Slot* const slot = slot_for(now, packet);
   if (slot == nullptr || slot->seen[packet.sequence] || slot->pieces.size() == kMaxFramePackets ||
-      slot->bytes.size() + packet.payload.size() > kMaxPayloadsBytes) {
+      slot->bytes + packet.payload.size() > kMaxPayloadsBytes) {
     return false;
   }
-  put(*slot, packet);
+  if (!put(*slot, packet)) {
+    if (slot->pieces.empty()) slot->opened = 0;
+    return false;
+  }
   if (!slot->lowest_starts) return true;
   if (packet.sequence == slot->sequence_at(slot->lowest)) end_frame_before(*slot);
-  if (slot->is_followed && slot->opened == opened_) follow(*slot);
+  if (slot->is_followed && slot->opened == opened_) follow(*slot, packet);
   if (slot->highest_ends && has_no_hole(*slot) && believes_marker(*slot)) {
     last_was_unmarked_.at(slot->is_second_field ? 1 : 0) = false;
     finish(*slot);
@@ -104,16 +109,18 @@ Assembler::Slot* Assembler::slot_for(MonoTime now, const Packet& packet) {
   slot.seen.reset();
   slot.pieces.clear();
   slot.passed_over.clear();
-  slot.bytes.clear();
+  slot.bytes = 0;
+  slot.frame.store = std::make_shared<PayloadStore>(pool_);
   return &slot;
 }
 
-void Assembler::put(Slot& slot, const Packet& packet) const {
+bool Assembler::put(Slot& slot, const Packet& packet) const {
+  const std::optional<Bytes> kept = slot.frame.store->keep(packet.payload);
+  if (!kept) return false;
   slot.seen[packet.sequence] = true;
   const auto place = static_cast<std::int16_t>(packet.sequence - slot.origin);
-  slot.pieces.push_back({place, static_cast<std::uint32_t>(slot.bytes.size()),
-                         static_cast<std::uint32_t>(packet.payload.size())});
-  append(slot.bytes, packet.payload);
+  slot.pieces.push_back({place, static_cast<std::uint32_t>(kept->size()), kept->data()});
+  slot.bytes += kept->size();
   const bool ends = packet.marker && format_.may_end_frame(packet.payload);
   slot.ends += ends ? 1 : 0;
   if (place <= slot.lowest) {
@@ -129,9 +136,10 @@ void Assembler::put(Slot& slot, const Packet& packet) const {
     slot.frame.marker = packet.marker;
   }
   if (const auto ntp = packet.ntp(ntp_extension_)) slot.frame.ntp = ntp;
+  return true;
 }
 
-void Assembler::follow(Slot& slot) {
+void Assembler::follow(Slot& slot, const Packet& newest) {
   const auto recent = std::span(slot.pieces).last(std::min(slot.pieces.size(), kMostOvertaking));
   int place = slot.next_to_follow.value_or(slot.lowest);
   for (; slot.is_followed && place <= slot.highest; ++place) {
@@ -141,9 +149,11 @@ void Assembler::follow(Slot& slot) {
       continue;
     }
     const auto piece = std::ranges::find(recent.rbegin(), recent.rend(), place, &Piece::place);
+    // Only the packet in hand is in cache.
     slot.is_followed =
-        piece != recent.rend() && follower_(slot.frame.timestamp, place == slot.lowest,
-                                            Bytes(slot.bytes).subspan(piece->offset, piece->length));
+        piece != recent.rend() &&
+        follower_(slot.frame.timestamp, place == slot.lowest,
+                  sequence == newest.sequence ? newest.payload : Bytes(piece->bytes, piece->length));
   }
   slot.next_to_follow = place;
 }
@@ -223,7 +233,7 @@ void Assembler::close(Slot& slot, Frame::State state) {
     std::ranges::sort(slot.pieces, {}, &Piece::place);
   payloads_.clear();
   for (const Piece& piece : slot.pieces) {
-    if (piece.length != 0) payloads_.push_back(Bytes(slot.bytes).subspan(piece.offset, piece.length));
+    if (piece.length != 0) payloads_.emplace_back(piece.bytes, piece.length);
   }
   const std::uint16_t first = slot.sequence_at(slot.lowest);
   const std::uint16_t end = slot.sequence_at(slot.highest + 1);
@@ -237,7 +247,9 @@ void Assembler::close(Slot& slot, Frame::State state) {
   }
   slot.opened = 0;
   closed_.push_back(slot.frame.timestamp);
+  PayloadStore::flush();
   sink_(slot.frame);
+  slot.frame.store.reset();
 }
 
 }  // namespace framelock::rtp

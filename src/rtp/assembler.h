@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "rtp/payload.h"
+#include "rtp/payload_store.h"
 
 namespace framelock::rtp {
 
@@ -39,6 +40,7 @@ struct Frame {
   MonoTime arrival;                  ///< Of the packet that came first.
   std::optional<std::uint64_t> ntp;  ///< From any of its packets.
   Payloads payloads;
+  std::shared_ptr<PayloadStore> store;  ///< The payloads' bytes last for as long as this is held.
 };
 
 class Assembler {
@@ -48,7 +50,9 @@ class Assembler {
   /// false.
   using Follower = std::function<bool(std::uint32_t timestamp, bool is_first, Bytes payload)>;
 
-  Assembler(Encoding encoding, Duration period, int ntp_extension, Sink sink, Follower follower = {});
+  /// `pool` is as in PayloadStore.
+  Assembler(Encoding encoding, Duration period, int ntp_extension, Sink sink, Follower follower = {},
+            std::shared_ptr<SymbolPool> pool = nullptr);
 
   /// False if the packet is of no use: a copy, too late, not picture, or more than a frame may hold.
   bool add(MonoTime now, const Packet& packet);
@@ -63,8 +67,8 @@ class Assembler {
 
   struct Piece {
     std::int16_t place = 0;  ///< From the packet that came first.
-    std::uint32_t offset = 0;
     std::uint32_t length = 0;
+    const std::uint8_t* bytes = nullptr;
   };
 
   struct Slot {
@@ -84,7 +88,7 @@ class Assembler {
     std::bitset<1 << 16> seen;
     std::vector<Piece> pieces;
     std::vector<std::uint16_t> passed_over;  ///< Sequence numbers, while it was open.
-    Buffer bytes;
+    std::size_t bytes = 0;
 
     std::uint16_t sequence_at(int place) const { return static_cast<std::uint16_t>(origin + place); }
   };
@@ -93,8 +97,9 @@ class Assembler {
   void pass_over(std::uint16_t sequence);
   Slot* open_slot(std::uint32_t timestamp);
   Slot* slot_for(MonoTime now, const Packet& packet);
-  void put(Slot& slot, const Packet& packet) const;
-  void follow(Slot& slot);
+  /// False if there is no memory for it.
+  bool put(Slot& slot, const Packet& packet) const;
+  void follow(Slot& slot, const Packet& newest);
   void end_frame_before(const Slot& next);
   bool believes_marker(const Slot& slot) const;
   bool has_no_hole(const Slot& slot) const;
@@ -108,6 +113,7 @@ class Assembler {
   int ntp_extension_;
   Sink sink_;
   Follower follower_;
+  std::shared_ptr<SymbolPool> pool_;
   std::vector<Slot> slots_{kOpenFrames};
   std::uint64_t opened_ = 0;
   boost::circular_buffer<std::uint32_t> closed_{kRememberedFrames};

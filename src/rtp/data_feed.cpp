@@ -210,7 +210,7 @@ void DataFeed::close_first(bool is_followed) {
          fmt::format("sends more data in a frame than {} full packets hold", ancillary::kMaxPayloads));
     return drop("format");
   }
-  if (owner_.is_held_by(sender_)) owner_.air({closed_frame_, grain, {}, packets.timestamp});
+  if (owner_.is_held_by(sender_)) owner_.air({closed_frame_, Pieces(grain), {}, packets.timestamp});
 }
 
 std::uint32_t picture_stamp_lead(const RtpInput& picture, const RtpInput& data) {

@@ -13,9 +13,12 @@ namespace framelock::rtp {
 /// A whole frame of any essence, as the fabric carries it.
 struct Picture {
   FrameNumber frame = 0;
-  Bytes bytes;
+  const Pieces& pieces;   ///< Those of video hold their bytes.
   SequenceRange packets;  ///< They tell a decoder of H.264 whether it has missed anything.
   std::uint32_t timestamp = 0;
+
+  /// For video this makes a copy.
+  Bytes bytes() const { return pieces.joined(); }
 };
 
 class Feed {
@@ -51,6 +54,7 @@ class Feed {
     Sender sender;
     Rate rate;
     Numberer numberer;
+    std::shared_ptr<SymbolPool> pool;  ///< As in PayloadStore.
   };
 
   explicit Feed(Setup setup)

@@ -31,10 +31,17 @@ std::array<std::size_t, 2> field_lengths(const VideoFormat& format, const Grain&
   return first <= both ? std::array{first, both - first} : std::array<std::size_t, 2>{};
 }
 
+void add_second_field(Pieces& first, const Pieces& second) {
+  std::array<std::uint8_t, kFieldLengthBytes> length{};
+  store<kFieldLengthBytes>(length, 0, first.size());
+  first.add(second);
+  first.add_copy(length);
+}
+
 void add_second_field(Buffer& first, Bytes second) {
-  const std::size_t first_bytes = first.size();
-  append(first, second);
-  append_number<kFieldLengthBytes>(first, first_bytes);
+  Pieces picture(first);
+  add_second_field(picture, Pieces(second));
+  first = picture.copy();
 }
 
 Buffer still_picture(const VideoFormat& format, Buffer field) {

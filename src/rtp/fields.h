@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "media/grain.h"
+#include "media/pieces.h"
 #include "show/video_format.h"
 #include "wire/bytes.h"
 
@@ -20,6 +21,7 @@ Fields fields_of(const VideoFormat& format, Bytes picture);
 /// The same fields' lengths, without reading them. Both are 0 if the picture has none.
 std::array<std::size_t, 2> field_lengths(const VideoFormat& format, const Grain& picture);
 /// Makes a picture of a first field.
+void add_second_field(Pieces& first, const Pieces& second);
 void add_second_field(Buffer& first, Bytes second);
 /// The picture that has `field` for each of the format's fields.
 Buffer still_picture(const VideoFormat& format, Buffer field);

@@ -49,33 +49,34 @@ bool may_end_frame(Bytes payload) {
   return false;
 }
 
-bool unpack_one(Bytes payload, Buffer& picture) {
+bool unpack_one(Bytes payload, Pieces& picture) {
   if (payload.size() < 2) return false;
   const int type = payload[0] & kTypeMask;
   if (type == kFragment) {
     if ((payload[1] & kFirstFragment) != 0) {
-      append(picture, kStartCode);
-      picture.push_back((payload[0] & ~kTypeMask) | (payload[1] & kTypeMask));
+      picture.add(kStartCode);
+      const std::uint8_t head = (payload[0] & ~kTypeMask) | (payload[1] & kTypeMask);
+      picture.add_copy({&head, 1});
     }
-    append(picture, payload.subspan(2));
+    picture.add(payload.subspan(2));
     return true;
   }
   if (type != kAggregate) {
-    append(picture, kStartCode);
-    append(picture, payload);
+    picture.add(kStartCode);
+    picture.add(payload);
     return type < kAggregate;
   }
   Bytes rest = payload.subspan(1);
   while (rest.size() > 2 && 2 + load<2>(rest, 0) <= rest.size()) {
     const Bytes unit = rest.subspan(2, load<2>(rest, 0));
-    append(picture, kStartCode);
-    append(picture, unit);
+    picture.add(kStartCode);
+    picture.add(unit);
     rest = rest.subspan(2 + unit.size());
   }
   return rest.empty();
 }
 
-Mismatch unpack(const VideoFormat& /*format*/, Payloads payloads, Buffer& picture) {
+Mismatch unpack(const VideoFormat& /*format*/, Payloads payloads, Pieces& picture) {
   picture.clear();
   for (const Bytes payload : payloads) {
     if (!unpack_one(payload, picture)) return "sends H.264 that is not in packetization mode 0 or 1";

@@ -107,8 +107,10 @@ class Reader final : public ServiceLoop {
             camera, key.second, setting, show().rate,
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing);
         stream.input->expect(holders_->of(flow_of(key), setting), holders_->follows_restart());
-        if (key.second == Use::kPicture)
+        if (key.second == Use::kPicture) {
           stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
+          stream.input->keep_packets_in(intake_.pool());
+        }
       }
       const RtpInput& old = stream.input->setting();
       for (std::size_t leg = 0; leg < old.legs(); ++leg) {
@@ -146,8 +148,7 @@ class Reader final : public ServiceLoop {
     MonoTime arrival;
     const auto take = [&](const Batch& batch, Duration age) {
       arrival = clock().now() - age;
-      batch.for_each_packet(
-          [&](Bytes packet) { stream.input->receive(arrival, timebase, batch.peer, packet, leg); });
+      stream.input->receive(arrival, timebase, batch, leg);
     };
     int reads = 0;
     while (reads < kMaxReads && stream.legs.at(leg).socket->receive(space_, take) >= ReceiveSpace::kBatches)
@@ -190,10 +191,11 @@ class Reader final : public ServiceLoop {
     const auto [id, use] = key;
     if (use == Use::kSound)
       return intake_.deliver(id, picture.frame,
-                             write_sound({id, show().sounds.at(id).format, picture.bytes}));
+                             write_sound({id, show().sounds.at(id).format, picture.bytes()}));
     if (Stream* const data = lookup(streams_, Key(id, Use::kData)); data != nullptr && use == Use::kPicture)
       data->input->note_picture(picture.timestamp - picture_lead(id));
-    if (use != Use::kProxy) intake_.deliver(flow_of(key), picture.frame, picture.bytes);
+    if (use == Use::kData) intake_.deliver(flow_of(key), picture.frame, picture.bytes());
+    if (use == Use::kPicture) intake_.deliver_pieces(id, picture.frame, picture.pieces);
     const Camera& camera = show().cameras.at(id);
     if (use == Use::kProxy || (use == Use::kPicture && !std::get<RtpSource>(camera.source).proxy))
       tap_(camera, picture);

@@ -85,6 +85,35 @@ void Input::receive(MonoTime now, const Timebase& timebase, const Address& from,
   }
 }
 
+void Input::receive(MonoTime now, const Timebase& timebase, const Batch& batch, std::size_t leg) {
+  for (Batch rest = batch; !rest.bytes.empty(); take_holders_run(rest)) {
+    const Bytes datagram = rest.bytes.first(std::min(rest.packet_bytes, rest.bytes.size()));
+    receive(now, timebase, rest.peer, datagram, leg);
+    rest.bytes = rest.bytes.subspan(datagram.size());
+  }
+}
+
+void Input::take_holders_run(Batch& batch) {
+  const std::optional<Sender> holder = lock_.holder();
+  if (batch.bytes.empty() || merger_ || !holder || holder->address != batch.peer) return;
+  const auto* const feed = lookup(feeds_, *holder);
+  if (feed == nullptr) return;
+  std::optional<std::uint16_t> last;
+  while (!batch.bytes.empty()) {
+    const Bytes datagram = batch.bytes.first(std::min(batch.packet_bytes, batch.bytes.size()));
+    auto packet = Packet::parse(datagram);
+    if (!packet || packet->is_rtcp() || packet->ssrc != holder->ssrc) break;
+    ++counters_.packets;
+    counters_.bytes += datagram.size();
+    packet->timestamp -= setting_.media_clock_offset;
+    (*feed)->heard_at = now_;
+    if (!(*feed)->add(*packet)) ++counters_.dropped_packets["spare"];
+    last = packet->sequence;
+    batch.bytes = batch.bytes.subspan(datagram.size());
+  }
+  if (last) lock_.hear(now_, *holder, *last);
+}
+
 MonoTime Input::due(const Sender& sender, const Feed& feed) const {
   return lock_.remembers(sender) ? feed.due() : kNever;
 }
@@ -160,9 +189,10 @@ Feed& Input::feed_of(const Sender& sender) {
   if (feed_to_judge(now_) == nullptr) first_heard_ = sender;
   // A new SSRC at the holder's port mostly has the same clock, which need not be learned again.
   const auto held = lock_.holder() ? feeds_.find(*lock_.holder()) : feeds_.end();
-  Feed::Setup setup{*this, sender, rate_,
-                    held != feeds_.end() && held->first.address == sender.address ? held->second->numberer
-                                                                                  : new_numberer()};
+  Feed::Setup setup{
+      *this, sender, rate_,
+      held != feeds_.end() && held->first.address == sender.address ? held->second->numberer : new_numberer(),
+      pool_};
   std::erase_if(feeds_, [&](const auto& entry) { return !lock_.remembers(entry.first); });
   return *feeds_.emplace(sender, new_feed(std::move(setup))).first->second;
 }
@@ -170,7 +200,7 @@ Feed& Input::feed_of(const Sender& sender) {
 std::unique_ptr<Feed> Input::new_feed(Feed::Setup setup) const {
   const int ntp = setting_.ntp_extension;
   if (const auto* video = std::get_if<VideoFormat>(&setting_.format))
-    return std::make_unique<VideoFeed>(std::move(setup), *video, ntp, use_ == Use::kPicture);
+    return std::make_unique<VideoFeed>(setup, *video, ntp, use_ == Use::kPicture);
   if (const auto* sound = std::get_if<SoundFormat>(&setting_.format))
     return std::make_unique<SoundFeed>(std::move(setup), *sound, setting_.timing, ntp);
   return std::make_unique<DataFeed>(std::move(setup), std::get<AncillaryFormat>(setting_.format), ntp);
@@ -229,7 +259,7 @@ void Input::drop(const Sender& sender, std::string_view cause, int frames) {
 }
 
 void Input::air(const Picture& picture) {
-  if (!pairing_->admit(timebase_.show(now_), lock_.holder().value().ssrc, picture.frame, picture.bytes)) {
+  if (!pairing_->admit(timebase_.show(now_), lock_.holder().value().ssrc, picture.frame, picture.pieces)) {
     ++counters_.dropped_frames["left_to_twin"];
     return;
   }
@@ -244,7 +274,7 @@ void Input::air(const Picture& picture) {
   used_.erase(used_.begin(), used_.upper_bound(used_until_));
   last_frame_ = picture.frame;
   last_timestamp_ = picture.timestamp;
-  last_bytes_ = picture.bytes.size();
+  last_bytes_ = picture.pieces.size();
   latency_ = timebase_.show(now_) - rate_.capture(last_frame_);
   too_old_since_ = latency_ > delay_ ? std::optional(too_old_since_.value_or(now_)) : std::nullopt;
   sink_(picture);

@@ -9,6 +9,7 @@
 #include "rtp/feed.h"
 #include "rtp/leg_aligner.h"
 #include "rtp/leg_merger.h"
+#include "wire/port.h"
 
 namespace framelock::rtp {
 
@@ -28,6 +29,8 @@ class Input final : Feed::Owner {
 
   void receive(MonoTime now, const Timebase& timebase, const Address& from, Bytes datagram,
                std::size_t leg = 0);
+  /// The same for each of a batch's packets, at less cost.
+  void receive(MonoTime now, const Timebase& timebase, const Batch& batch, std::size_t leg);
   /// When a wait for a packet is over.
   MonoTime due() const;
   /// Ends the waits that are over, and returns `due`. Every leg must have been read up to `now`, or a packet
@@ -38,6 +41,8 @@ class Input final : Feed::Owner {
   /// The camera keeps its sender, unless the setting names another or has a new address.
   void change(std::string camera, RtpInput setting);
   void offer_slices_to(Slicer slicer) { slicer_ = std::move(slicer); }
+  /// As in PayloadStore. Call it before the first packet.
+  void keep_packets_in(std::shared_ptr<SymbolPool> pool) { pool_ = std::move(pool); }
   /// That sender held it when the gateway last ran, so any other waits a while for it. After a mere restart,
   /// another machine stays barred.
   void expect(std::set<Address> holder, bool follows_restart = false) {
@@ -82,6 +87,8 @@ class Input final : Feed::Owner {
   SliceSink begin_slices(const Sender& sender, std::uint32_t timestamp) override;
   void drop(const Sender& sender, std::string_view cause, int frames) override;
 
+  /// Takes the holder's packets off the front of a batch, if they need no more than its feed.
+  void take_holders_run(Batch& batch);
   void merge(std::size_t leg, const Address& from, const Packet& packet);
   /// Empty if that sender is barred.
   std::optional<Duration> wait_for_expected(const Address& name) const;
@@ -105,6 +112,7 @@ class Input final : Feed::Owner {
   Sink sink_;
   std::shared_ptr<Pairing> pairing_;
   Slicer slicer_;
+  std::shared_ptr<SymbolPool> pool_;
   SenderLock lock_;
   std::set<Address> expected_;
   bool follows_restart_ = false;

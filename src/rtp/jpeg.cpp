@@ -97,16 +97,24 @@ void extend(const VideoFormat& format, Bytes payload, Buffer& picture) {
   }
 }
 
-Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
-  if (Mismatch mismatch = unpack_first(format, payloads[0], picture)) return mismatch;
+Mismatch unpack(const VideoFormat& format, Payloads payloads, Pieces& picture) {
+  Buffer start;
+  if (Mismatch mismatch = unpack_first(format, payloads[0], start)) return mismatch;
+  picture.clear();
+  picture.add_copy(start);
   const std::size_t header_bytes = header_bytes_of(payloads[0]);
   for (const Bytes payload : payloads.subspan(1)) {
     if (payload.size() < header_bytes || JpegHeader::size() + load<3>(payload, kOffsetAt) != picture.size()) {
       return "sends packets whose offsets do not follow RFC 2435";
     }
-    append(picture, payload.subspan(header_bytes));
+    picture.add(payload.subspan(header_bytes));
   }
-  if (!shows_end(picture)) append(picture, kEndOfImage);
+  // The marker may be split over two packets. The first part is longer than that.
+  const auto parts = picture.parts();
+  const bool has_end = parts.back().size() > 1
+                           ? shows_end(parts.back())
+                           : std::array{parts[parts.size() - 2].back(), parts.back().back()} == kEndOfImage;
+  if (!has_end) picture.add(kEndOfImage);
   return std::nullopt;
 }
 

@@ -41,7 +41,7 @@ void extend(const VideoFormat& /*format*/, Bytes payload, Buffer& picture) {
   append(picture, payload.subspan(std::min(kHeaderBytes, payload.size())));
 }
 
-Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
+Mismatch unpack(const VideoFormat& format, Payloads payloads, Pieces& picture) {
   const std::uint32_t first = load<4>(payloads[0], 0);
   if (((first & kFirstField) != 0) != format.interlaced)
     return format.interlaced ? "sends progressive video, but is set to interlaced" : kInterlaced;
@@ -53,9 +53,9 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
         ((first & kSliceMode) == 0 && (load<4>(payload, 0) & kPacketCounters) != index)) {
       return "sends packets whose counters do not follow RFC 9134";
     }
-    extend(format, payload, picture);
+    picture.add(payload.subspan(kHeaderBytes));
   }
-  return jpeg_xs::compare(format, picture);
+  return jpeg_xs::compare(format, jpeg_xs::head_of(picture));
 }
 
 void pack(const VideoFormat& /*format*/, Bytes /*head*/, std::size_t bytes, Packets& packets) {

@@ -141,6 +141,13 @@ Mismatch compare(const VideoFormat& format, Bytes picture) {
   return fmt::format("sends {}, but is set to {}", found.to_string(), format.to_string());
 }
 
+Bytes head_of(const Pieces& picture) {
+  for (std::size_t bytes = 256;; bytes *= 4) {
+    const Bytes head = picture.first(bytes);
+    if (head.size() == picture.size() || !split(head).component_table.empty()) return head;
+  }
+}
+
 std::size_t box_bytes(Bytes picture) { return picture.size() - split(picture).codestream.size(); }
 
 void write_standard_boxes(const VideoFormat& format, Rate rate, Bytes head, std::size_t bytes,

@@ -19,6 +19,8 @@ inline constexpr std::uint32_t kVideoSupportBox = 0x6a707673;  // "jpvs"
 /// How the picture's own header and colour box differ from the format. An interlaced one has a field here.
 Mismatch compare(const VideoFormat& format, Bytes picture);
 
+/// Enough of its start to hold its headers, or else all of it.
+Bytes head_of(const Pieces& picture);
 std::size_t box_bytes(Bytes picture);
 
 /// A stream's boxes must keep one layout (RFC 9134, section 4.4), whichever camera is on air. This is the

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "media/pieces.h"
 #include "rtp/packet.h"
 #include "show/video_format.h"
 #include "time/rate.h"
@@ -63,9 +64,9 @@ class Packets {
 struct PayloadFormat {
   /// Whether this is a frame's first payload. It is strict enough to tell the encodings apart.
   bool (*starts_frame)(Bytes payload);
-  /// Replaces `picture`. The payloads have no gap, and the first starts a frame. This `format` is the
-  /// camera's, where the others' is that of a field.
-  Mismatch (*unpack)(const VideoFormat& format, Payloads payloads, Buffer& picture);
+  /// Replaces `picture` with views of the payloads. They have no gap, and the first starts a frame. This
+  /// `format` is the camera's, where the others' is that of a field.
+  Mismatch (*unpack)(const VideoFormat& format, Payloads payloads, Pieces& picture);
   /// Of a picture of that many `bytes`, which begins with `head`. False unless all its headers are in that.
   bool (*fits)(const VideoFormat& format, Bytes head, std::size_t bytes);
   /// Takes only a picture that fits.

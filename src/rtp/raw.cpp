@@ -71,7 +71,7 @@ void extend(const VideoFormat& /*format*/, Bytes payload, Buffer& picture) {
   append(picture, payload.subspan(start, length));
 }
 
-Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
+Mismatch unpack(const VideoFormat& format, Payloads payloads, Pieces& picture) {
   const PixelGroup group = format.pixel_group();
   const std::size_t line_bytes = format.line_bytes();
   bool in_place = true;
@@ -91,7 +91,7 @@ Mismatch unpack(const VideoFormat& format, Payloads payloads, Buffer& picture) {
       // RFC 4175 counts the lines of the frame, and ST 2110-20 those of the field.
       in_place_in_frame = in_place_in_frame && picture.size() == segment.line / 2 * line_bytes + offset;
       lines += segment.pixel == 0 ? 1 : 0;
-      append(picture, payload.subspan(data, segment.length));
+      picture.add(payload.subspan(data, segment.length));
       data += segment.length;
     }
   }

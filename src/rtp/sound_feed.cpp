@@ -204,7 +204,7 @@ bool SoundFeed::make_frame(FrameNumber frame) {
   is_running_ = true;
   if (!owner_.claim(sender_)) return true;
   if (is_locked_) {
-    owner_.air({frame, window_});
+    owner_.air({frame, Pieces(window_)});
     return true;
   }
   // Outputs fade round a missing frame. Two that did not join would click.
@@ -213,8 +213,8 @@ bool SoundFeed::make_frame(FrameNumber frame) {
   if (is_guided_ && !jumps) {
     coded_.silence(window_start, window_);
     if (std::exchange(has_slipped_, false)) owner_.count_slip();
-    owner_.air({frame, resampler_->resample(window_, samples_between(0, start % kOneSample), 1 + gain / count,
-                                            count)});
+    owner_.air({frame, Pieces(resampler_->resample(window_, samples_between(0, start % kOneSample),
+                                                   1 + gain / count, count))});
   } else {
     drop("timing");
   }

@@ -9,12 +9,12 @@
 
 namespace framelock::rtp {
 
-VideoFeed::VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, bool paced)
-    : Feed(std::move(setup)),
+VideoFeed::VideoFeed(const Setup& setup, const VideoFormat& format, int ntp_extension, bool paced)
+    : Feed(setup),
       format_(format),
       assembler_(
           format.encoding, rate_.period(), ntp_extension, [this](const Frame& frame) { on_frame(frame); },
-          std::bind_front(&VideoFeed::on_payload, this)),
+          std::bind_front(&VideoFeed::on_payload, this), setup.pool),
       diagnosis_(format, rate_, paced, findings) {}
 
 bool VideoFeed::add(const Packet& packet) {
@@ -79,21 +79,23 @@ void VideoFeed::on_second_field(const Frame& second) {
   if (!unpack(second, second_field_)) return;
   // Twin receivers count a frame's packets from its first field's boxes.
   if (format_.encoding == Encoding::kJpegXs &&
-      jpeg_xs::box_bytes(picture_) != jpeg_xs::box_bytes(second_field_))
+      jpeg_xs::box_bytes(jpeg_xs::head_of(picture_)) != jpeg_xs::box_bytes(jpeg_xs::head_of(second_field_)))
     return refuse("sends fields whose boxes differ, which RFC 9134 forbids");
   add_second_field(picture_, second_field_);
   frame->packets.end = second.packets.end;
   offer_picture(*frame);
 }
 
-bool VideoFeed::unpack(const Frame& frame, Buffer& picture) {
+bool VideoFeed::unpack(const Frame& frame, Pieces& picture) {
   // Now and then a packet of sound passes for a frame of H.264.
   if (frame.state != Frame::State::kWhole ||
       (!owner_.is_held_by(sender_) && findings.is_other_media(owner_.now()))) {
     drop(frame.state == Frame::State::kHoled ? "incomplete" : "format");
     return false;
   }
+  picture.clear();
   Mismatch mismatch = payload_format(format_.encoding).unpack(format_, frame.payloads, picture);
+  picture.hold(frame.store);
   if (mismatch) refuse(std::move(*mismatch));
   return !mismatch;
 }

@@ -9,7 +9,7 @@ namespace framelock::rtp {
 class VideoFeed final : public Feed {
  public:
   /// A proxy stream may have any rate, so it is not `paced`.
-  VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, bool paced);
+  VideoFeed(const Setup& setup, const VideoFormat& format, int ntp_extension, bool paced);
 
   bool add(const Packet& packet) override;
 
@@ -20,7 +20,7 @@ class VideoFeed final : public Feed {
   void on_frame(const Frame& frame);
   void on_second_field(const Frame& second);
   /// False if the frame is dropped.
-  bool unpack(const Frame& frame, Buffer& picture);
+  bool unpack(const Frame& frame, Pieces& picture);
   void offer_picture(const Frame& frame);
   bool leaps_ahead(const Sighting& picture);
   void refuse(std::string mismatch);
@@ -29,10 +29,10 @@ class VideoFeed final : public Feed {
   VideoFormat format_;
   Assembler assembler_;
   Diagnosis diagnosis_;
-  Buffer picture_;
+  Pieces picture_;
   std::optional<Sighting> last_sighting_;
   std::optional<Frame> first_field_;  ///< It is in `picture_`, and waits for the second.
-  Buffer second_field_;
+  Pieces second_field_;
   std::optional<Header> in_second_field_;  ///< The latest packet that said it was of one.
   Buffer so_far_;                          ///< Of the frame that is leaving in slices.
   std::uint32_t sliced_timestamp_ = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "media/pieces.h"
+#include "media/pool.h"
 #include "show/show.h"
 #include "venue/pairing.h"
 
@@ -23,6 +24,8 @@ class Intake {
   virtual void deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) {
     deliver(flow, frame, pieces.joined());
   }
+  /// Where such frames' bytes are best kept, since it has room for all of them. It may be null.
+  virtual std::shared_ptr<SymbolPool> pool() const { return nullptr; }
   /// Offers a frame that has begun to come, and should have about that many `bytes` and be whole `latency`
   /// after its capture. Empty if there is time to wait for it. All of this is only a guess: nothing is aired
   /// unless `deliver` then gives the same number and bytes.

@@ -1,9 +1,9 @@
 // What an RTP input must settle with the gateway's other inputs, and with its twin.
 #pragma once
 
+#include "media/pieces.h"
 #include "media/twin_report.h"
 #include "wire/address.h"
-#include "wire/bytes.h"
 
 namespace framelock {
 
@@ -83,7 +83,7 @@ class Pairing {
 
   virtual bool has_twin() const = 0;
   /// Whether this gateway may send a frame that it has whole.
-  virtual bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) = 0;
+  virtual bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, const Pieces& bytes) = 0;
 };
 
 }  // namespace framelock

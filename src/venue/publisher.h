@@ -18,6 +18,7 @@ class Publisher : public Intake {
 
   void deliver(Id flow, FrameNumber frame, Bytes bytes) override;
   void deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) override;
+  std::shared_ptr<SymbolPool> pool() const override { return workers_.pool; }
   /// It holds the grain, uncopied, for as long as the frame may be asked for.
   void deliver(Id flow, FrameNumber frame, GrainPtr grain);
   SliceSink begin_slices(Id flow, FrameNumber frame, Duration latency, std::size_t bytes) override;

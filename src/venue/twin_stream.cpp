@@ -191,7 +191,7 @@ bool TwinStream::has_twin() const {
   return !standing_.is_alone;
 }
 
-bool TwinStream::admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) {
+bool TwinStream::admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, const Pieces& bytes) {
   const std::scoped_lock lock(mutex_);
   see(now, ssrc, run_.tie.has_value());
   if (standing_.is_alone) return true;

@@ -44,7 +44,7 @@ class TwinStream final : public Pairing {
   Guidance guide(const Sighting& sighting) override;
   void steer_by(const Course* course) override;
   bool has_twin() const override;
-  bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, Bytes bytes) override;
+  bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, const Pieces& bytes) override;
 
  private:
   /// All that is forgotten when the stream ends.

@@ -44,10 +44,10 @@ void TwinTally::count(FrameNumber frame) {
 
 void TwinTally::reach(FrameNumber frame) { move_to(frame - kFramesUnderWay); }
 
-void TwinTally::sample(FrameNumber frame, Bytes bytes) {
+void TwinTally::sample(FrameNumber frame, const Pieces& bytes) {
   // An odd step, so that it also meets a source that fills every second frame.
   if (frame % (rate_.frames_in(kSampleEvery) | 1) != 0) return;
-  const auto checksum = static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+  const std::uint32_t checksum = bytes.checksum();
   checksums_.try_emplace(frame, checksum);
   receipts_.checksums.try_emplace(frame, checksum);
   keep_last(checksums_, kSamplesKept);

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "media/pieces.h"
 #include "media/twin_report.h"
-#include "wire/bytes.h"
 
 namespace framelock {
 
@@ -15,7 +15,7 @@ class TwinTally {
   /// The stream has got this far, whether or not its frames are whole.
   void reach(FrameNumber frame);
   /// For a frame that was made under the lead's timing.
-  void sample(FrameNumber frame, Bytes bytes);
+  void sample(FrameNumber frame, const Pieces& bytes);
   void compare(ShowTime now, const Receipts& twins);
 
   const Receipts& receipts() const { return receipts_; }

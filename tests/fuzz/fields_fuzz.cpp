@@ -16,7 +16,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Rate rate = Rate::parse("25").value();
   rtp::Input input("v1/cam1", rtp::Input::Use::kPicture, {.format = format, .timing = Timing::kArrival}, rate,
                    [&](const rtp::Picture& picture) {
-                     if (rtp::fields_of(format, picture.bytes).size() != 2) std::abort();
+                     if (rtp::fields_of(format, picture.bytes()).size() != 2) std::abort();
                    });
   rtp::Recorder camera(format, rate, 1, 528);
   for (FrameNumber frame = rtp::kToday; !fuzz.empty(); ++frame) {

@@ -33,9 +33,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                    {.format = AncillaryFormat{fuzz.one_of({1, 2})},
                     .timing = fuzz.one_of({Timing::kSt2110, Timing::kArrival})},
                    Rate{}, [&](const rtp::Picture& grain) {
-                     play(grain.frame, grain.bytes);
+                     play(grain.frame, grain.bytes());
                      // A field with no data gets an empty payload.
-                     const std::size_t added = sent_bytes - grain.bytes.size();
+                     const std::size_t added = sent_bytes - grain.bytes().size();
                      if (added != 0 && (fields == 1 || added != 8)) std::abort();
                    });
   MonoTime now;

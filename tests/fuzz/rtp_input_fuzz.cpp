@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   rtp::Input input("v1/cam1", rtp::Input::Use::kPicture, {.format = format, .timing = timing}, Rate{},
                    [&](const rtp::Picture& picture) {
                      if (format.encoding == Encoding::kH264) return;
-                     if (rtp::Recorder(format).play(picture.frame, {picture.bytes}).empty()) std::abort();
+                     if (rtp::Recorder(format).play(picture.frame, {picture.bytes()}).empty()) std::abort();
                    });
   MonoTime now;
   while (!fuzz.empty()) {

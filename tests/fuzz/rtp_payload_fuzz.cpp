@@ -26,7 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   if (views.empty() || !payload.starts_frame(views[0])) {
     rtp::identify_stranger(format.encoding, views);
-  } else if (!payload.unpack(format, views, picture) && !payload.fits(format, picture, picture.size())) {
+  } else if (Pieces found;
+             !payload.unpack(format, views, found) && !payload.fits(format, found.joined(), found.size())) {
     std::abort();
   }
   return 0;

@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   rtp::Input input(
       "v1/mix", rtp::Input::Use::kSound, {.format = format, .timing = timing}, rate,
       [&](const rtp::Picture& sound) {
-        if (sound.bytes.size() != samples_in(rate, sound.frame) * format.sample_bytes()) std::abort();
+        if (sound.bytes().size() != samples_in(rate, sound.frame) * format.sample_bytes()) std::abort();
       },
       stream);
   const Address from{{10, 0, 0, 1}, 1};

@@ -42,7 +42,7 @@ class LiveInterlace : public testing::Test {
     std::vector<Buffer> pictures;
     rtp::Input input(
         "v1/cam1", rtp::Input::Use::kPicture, {.format = kFormat, .timing = Timing::kArrival}, kRate,
-        [&](const rtp::Picture& one) { pictures.emplace_back(one.bytes.begin(), one.bytes.end()); });
+        [&](const rtp::Picture& one) { pictures.emplace_back(one.bytes().begin(), one.bytes().end()); });
     UdpSocket socket(to_);
     ReceiveSpace space;
     EXPECT_TRUE(eventually(

@@ -103,7 +103,8 @@ class LiveTwinGateways : public testing::Test {
                       {.format = rtp::kRaw},
                       kRate,
                       [this](const rtp::Picture& picture) {
-                        shown_[picture.frame] = serials_[Buffer(picture.bytes.begin(), picture.bytes.end())];
+                        shown_[picture.frame] =
+                            serials_[Buffer(picture.bytes().begin(), picture.bytes().end())];
                       }};
 };
 

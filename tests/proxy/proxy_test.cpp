@@ -36,13 +36,14 @@ constexpr Rgb kBlack{0, 0, 0};
 /// Shrinks a picture that is orange in its top left quarter, and otherwise black.
 void expect_orange_quarter(const VideoFormat& format, Bytes picture) {
   int tiles = 0;
-  EXPECT_TRUE(make_shrinker(format)->shrink({rtp::kToday, picture}, [&](FrameNumber frame, const Tile& tile) {
-    EXPECT_EQ(std::tuple(frame, tile.width, tile.height), std::tuple(rtp::kToday, 320, 180));
-    EXPECT_LE(difference(decoded_colour(tile, 0.4, 0.4), kOrange), 6) << format.to_string();
-    EXPECT_LE(difference(decoded_colour(tile, 0.6, 0.4), kBlack), 6) << format.to_string();
-    EXPECT_LE(difference(decoded_colour(tile, 0.4, 0.6), kBlack), 6) << format.to_string();
-    ++tiles;
-  }));
+  EXPECT_TRUE(
+      make_shrinker(format)->shrink({rtp::kToday, Pieces(picture)}, [&](FrameNumber frame, const Tile& tile) {
+        EXPECT_EQ(std::tuple(frame, tile.width, tile.height), std::tuple(rtp::kToday, 320, 180));
+        EXPECT_LE(difference(decoded_colour(tile, 0.4, 0.4), kOrange), 6) << format.to_string();
+        EXPECT_LE(difference(decoded_colour(tile, 0.6, 0.4), kBlack), 6) << format.to_string();
+        EXPECT_LE(difference(decoded_colour(tile, 0.4, 0.6), kBlack), 6) << format.to_string();
+        ++tiles;
+      }));
   EXPECT_EQ(tiles, 1);
 }
 
@@ -78,7 +79,7 @@ TEST(Shrinker, ScalesAJpegCameraAndCountsOneThatIsBroken) {
   const VideoFormat format{Encoding::kJpeg, 1920, 1080};
   JpegEncoder encoder;
   expect_orange_quarter(format, encoder.encode(large));
-  EXPECT_FALSE(make_shrinker(format)->shrink({1, rtp::noise_picture(format, 1)},
+  EXPECT_FALSE(make_shrinker(format)->shrink({1, Pieces(rtp::noise_picture(format, 1))},
                                              [](FrameNumber, const Tile&) { FAIL(); }));
 }
 

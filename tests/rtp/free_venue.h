@@ -217,9 +217,9 @@ class FreeVenue {
   void note(int index, Kind kind, const Picture& picture) {
     if (ways.at(index).is_cut_off) return;
     trace(index, "sends kind {}, packet {}, as frame {}", int{kind}, picture.packets.first, picture.frame);
-    if (kind == kData) data[picture.frame].emplace(picture.bytes.begin(), picture.bytes.end());
-    if (kind != kData) frames.at(kind)[load<4>(picture.bytes, 0)].insert(picture.frame);
-    for (const Bytes payload : kind == kData ? ancillary::split(picture.bytes) : std::vector<Bytes>{}) {
+    if (kind == kData) data[picture.frame].emplace(picture.bytes().begin(), picture.bytes().end());
+    if (kind != kData) frames.at(kind)[load<4>(picture.bytes(), 0)].insert(picture.frame);
+    for (const Bytes payload : kind == kData ? ancillary::split(picture.bytes()) : std::vector<Bytes>{}) {
       for (std::size_t at = 16; at < payload.size(); at += 16)
         frames[kData][load<4>(payload, at)].insert(picture.frame);
     }

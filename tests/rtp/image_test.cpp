@@ -48,7 +48,7 @@ TEST(Image, RawBarsHaveTheLevelsOfTheirColourSystem) {
 
 TEST(Image, JpegIsOneThatAnOutputTakesAndADecoderReads) {
   const Buffer jpeg = bars("jpeg 320x180");
-  EXPECT_TRUE(kJpegPayload.fits(VideoFormat::parse("jpeg 320x180"), jpeg));
+  EXPECT_TRUE(kJpegPayload.fits(VideoFormat::parse("jpeg 320x180"), jpeg, jpeg.size()));
   const auto near = [](int level) { return testing::AllOf(testing::Ge(level - 3), testing::Le(level + 3)); };
   EXPECT_THAT(pixel_at(decode_image(jpeg, 320, 180), 100, 90), ElementsAre(near(0), near(191), near(191)));
 }
@@ -65,7 +65,7 @@ TEST(Image, IsCompressedToFit) {
     const std::size_t room = bars(format).size() * 9 / 10;
     EXPECT_LE(bars(format, room).size(), room) << format;
     EXPECT_TRUE(payload_format(VideoFormat::parse(format).encoding)
-                    .fits(VideoFormat::parse(format), bars(format, room)));
+                    .fits(VideoFormat::parse(format), bars(format, room), bars(format, room).size()));
   }
 }
 

@@ -253,7 +253,7 @@ struct DataIn : testing::Test {
   std::uint32_t last_timestamp = 0;
   Input input{
       "v1/cam1/data", Input::Use::kData, {.format = AncillaryFormat{}}, kNtsc, [this](const Picture& data) {
-        grains[data.frame].assign(data.bytes.begin(), data.bytes.end());
+        grains[data.frame].assign(data.bytes().begin(), data.bytes().end());
         last_timestamp = data.timestamp;
       }};
 };

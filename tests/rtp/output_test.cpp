@@ -118,6 +118,39 @@ TEST(Output, IsAWideSenderEvenWhenItWakesLate) {
   }
 }
 
+TEST(Output, ThoseOfOneThreadFallInWithTheQuickestAndStayWideSenders) {
+  struct Stream {
+    std::size_t bytes;
+    MonoTime start;
+    Recorder recorder{kXs};
+    double level = 0;
+    std::size_t packets = 0;
+  };
+  std::array<Stream, 4> streams{
+      {{750'000, {}}, {750'000, MonoTime(130us)}, {610'000, MonoTime(70us)}, {170'000, {}}}};
+  for (Stream& stream : streams)
+    stream.recorder.output.play(stream.start, 0, false,
+                                std::array{Bytes(noise_picture(kXs, 1, stream.bytes))});
+  std::size_t wakes = 0;
+  for (MonoTime now, before; now != kNever; ++wakes) {
+    MonoTime next = kNever;
+    for (Stream& stream : streams) {
+      next = std::min(next, stream.recorder.output.poll(now));
+      const auto sent = std::exchange(stream.recorder.sent, {}).size();
+      const double per_ms = static_cast<double>(divide_up(stream.bytes, 1428)) / 20;
+      stream.level =
+          std::max(0.0, stream.level - 1.1 * per_ms * to_ms(now - before)) + static_cast<double>(sent);
+      stream.packets += sent;
+      EXPECT_LE(stream.level, 16);
+      EXPECT_LE(stream.packets, now < stream.start ? 0 : 8.01 + per_ms / 0.96 * to_ms(now - stream.start));
+    }
+    before = std::exchange(now, next);
+  }
+  for (const Stream& stream : streams) EXPECT_EQ(stream.packets, divide_up(stream.bytes, 1428));
+  // Each for itself, they would take 200.
+  EXPECT_LE(wakes, divide_up(streams[0].packets, Pacer::kBurstPackets) + 2 * streams.size());
+}
+
 TEST(Output, ATimerTooCoarseForThePaceCostsBurstsAndNoFrame) {
   const Analysed coarse(VideoFormat::parse("raw 1920x1080 4:2:2 10-bit"),
                         [](MonoTime due) { return due + 200us; });
@@ -158,9 +191,9 @@ TEST(Output, KnownBugSendsAPictureOrARepeatForEachFrameThroughAPause) {
 Buffer picture_in(const VideoFormat& format, const Datagrams& datagrams) {
   std::vector<Bytes> payloads;
   for (const Buffer& datagram : datagrams) payloads.push_back(parsed(datagram).payload);
-  Buffer picture;
+  Pieces picture;
   EXPECT_EQ(payload_format(format.encoding).unpack(format, payloads, picture), std::nullopt);
-  return picture;
+  return picture.copy();
 }
 
 TEST(Output, WithNoPictureYetItSendsMarkedBlackAndThenFallsInWithItsTwin) {
@@ -234,7 +267,7 @@ TEST(JpegXs, AColourThatIsNotTheFormatsIsNamedAndNotAired) {
   const auto names = [](const char* text) { return testing::Optional(testing::HasSubstr(text)); };
   const Datagrams from_camera = Recorder(hlg).play(1, {tagged(9, 18, 9)});
   EXPECT_EQ(picture_in(hlg, from_camera), tagged(9, 18, 9));
-  Buffer picture;
+  Pieces picture;
   EXPECT_THAT(kJpegXsPayload.unpack(kXs, std::array{parsed(from_camera[0]).payload}, picture),
               names("10-bit bt2100-hlg, but is set to"));
   EXPECT_TRUE(Recorder(kXs).play(1, {tagged(9, 18, 9)}).empty());

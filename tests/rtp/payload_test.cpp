@@ -17,8 +17,11 @@ Buffer joined(Buffer head, Bytes tail) {
 
 Mismatch unpack(const VideoFormat& format, const Datagrams& payloads, Buffer& picture) {
   EXPECT_TRUE(payload_format(format.encoding).starts_frame(payloads[0]));
-  return payload_format(format.encoding)
-      .unpack(format, std::vector<Bytes>(payloads.begin(), payloads.end()), picture);
+  Pieces pieces;
+  Mismatch mismatch = payload_format(format.encoding)
+                          .unpack(format, std::vector<Bytes>(payloads.begin(), payloads.end()), pieces);
+  picture = pieces.copy();
+  return mismatch;
 }
 
 TEST(Packet, SkipsContributorsExtensionsAndPadding) {
@@ -106,6 +109,14 @@ TEST(Jpeg, ALowQStandsForTheRfcsTables) {
   EXPECT_THAT(joined({}, Bytes(tables).first(3)), ElementsAre(32, 22, 24));
   EXPECT_THAT(joined({}, Bytes(tables).subspan(64, 3)), ElementsAre(34, 36, 36));
   EXPECT_THAT(joined({}, Bytes(picture).last(3)), ElementsAre(5, 0xff, 0xd9));
+}
+
+TEST(Jpeg, AnEndMarkerThatIsSplitOverTwoPacketsIsNotAddedAgain) {
+  Buffer picture;
+  ASSERT_EQ(unpack(kJpeg, {{0, 0, 0, 0, 1, 25, 80, 45, 1, 2, 3, 4, 0xff}, {0, 0, 0, 5, 1, 25, 80, 45, 0xd9}},
+                   picture),
+            std::nullopt);
+  EXPECT_THAT(joined({}, Bytes(picture).last(3)), ElementsAre(4, 0xff, 0xd9));
 }
 
 TEST(H264, AggregatesAndFragmentsBecomeAnnexB) {

@@ -317,9 +317,9 @@ TEST(FreeSound, KeepsLipSyncForThreeHours) {
   FrameNumber frames = 0;
   gateway.sink = [&](const Picture& sound) {
     ++frames;
-    if (std::ranges::all_of(sound.bytes, std::logical_not())) return;
+    if (std::ranges::all_of(sound.bytes(), std::logical_not())) return;
     for (std::size_t sample = 0; sample < samples_in(kNtsc, sound.frame); ++sample) {
-      if (level_at(sound.bytes, kMono, sample) > 0.5)
+      if (level_at(sound.bytes(), kMono, sample) > 0.5)
         errors.push_back(std::remainder(gateway.instant(sound.frame, sample), 60));
     }
   };
@@ -670,10 +670,10 @@ class TwinSound {
     twin.gateway->timebase.show_origin += index * 2ms;
     twin.gateway->sink = [this, &twin](const Picture& sound) {
       const auto [known, is_new] =
-          hub.frames.try_emplace(sound.frame, sound.bytes.begin(), sound.bytes.end());
+          hub.frames.try_emplace(sound.frame, sound.bytes().begin(), sound.bytes().end());
       ++twin.sent;
       both += is_new ? 0 : 1;
-      unlike += std::ranges::equal(known->second, sound.bytes) ? 0 : 1;
+      unlike += std::ranges::equal(known->second, sound.bytes()) ? 0 : 1;
     };
   }
 

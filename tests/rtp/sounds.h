@@ -102,7 +102,7 @@ class SoundGateway {
   MonoTime now;
   std::map<FrameNumber, Buffer> frames;
   Input::Sink sink = [this](const Picture& sound) {
-    frames[sound.frame].assign(sound.bytes.begin(), sound.bytes.end());
+    frames[sound.frame].assign(sound.bytes().begin(), sound.bytes().end());
   };
   Input input;
 };

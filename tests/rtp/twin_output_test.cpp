@@ -30,6 +30,10 @@ RC_GTEST_PROP(CountPackets, ForeseesWhatAnOutputSends, (std::uint8_t seed)) {
     return Recorder(format, {}, 1, packet_bytes).play(1, {shown}).size();
   };
   RC_ASSERT(count_packets(format, {}, packet_bytes, &grain) == sent(picture));
+  Recorder from_symbols(format, {}, 1, packet_bytes);
+  from_symbols.output.play_grains({}, 1, false, std::array{std::make_shared<const Grain>(grain)}, {}, {});
+  for (MonoTime due; due != kNever;) due = from_symbols.output.poll(due);
+  RC_ASSERT(from_symbols.sent == Recorder(format, {}, 1, packet_bytes).play(1, {picture}));
   RC_ASSERT(count_packets(format, {}, packet_bytes, nullptr) == sent(black_picture(format)));
   if (format.encoding != Encoding::kRaw)
     RC_ASSERT(count_packets(format == kXs ? kJpeg : kXs, {}, packet_bytes, &grain) == 0U);

@@ -27,7 +27,7 @@ class Venue {
               rate, [this](const Picture& picture) {
                 EXPECT_FALSE(pictures.contains(picture.frame));
                 EXPECT_TRUE(pictures.empty() || pictures.rbegin()->first < picture.frame);
-                pictures[picture.frame].assign(picture.bytes.begin(), picture.bytes.end());
+                pictures[picture.frame].assign(picture.bytes().begin(), picture.bytes().end());
                 ranges.push_back(picture.packets);
               }) {}
 

@@ -170,9 +170,9 @@ class FreeCameraShow {
           "v1/cam1", rtp::Input::Use::kPicture,
           RtpInput{.format = rtp::kRaw, .timing = Timing::kArrival, .offset = kCameraLatency}, drill.rate,
           [this, &port, venue](const rtp::Picture& picture) {
-            const GrainPtr grain = make_grain(pool_, 0, {{picture.bytes}});
+            const GrainPtr grain = make_grain(pool_, 0, {{picture.bytes()}});
             port.numbers[read_synthetic(*grain).label.frame] = picture.frame;
-            venue->deliver(kCamera, picture.frame, picture.bytes);
+            venue->deliver(kCamera, picture.frame, picture.bytes());
           },
           venue->pairing(kCamera, Essence::kPicture));
     }

@@ -110,14 +110,14 @@ void FreeCamera::open(Gateway& gateway) {
       sound_->name, rtp::Input::Use::kSound, RtpInput{.format = sound_->format, .timing = Timing::kSt2110},
       rate_,
       [&venue, id = sound_->id, format = sound_->format](const rtp::Picture& sound) {
-        venue.deliver(id, sound.frame, write_sound({id, format, sound.bytes}));
+        venue.deliver(id, sound.frame, write_sound({id, format, sound.bytes()}));
       },
       venue.pairing(sound_->id, Essence::kSound));
 }
 
 void FreeCamera::deliver(Gateway& gateway, const rtp::Picture& picture) {
   ShowTime captured;
-  std::memcpy(&captured, picture.bytes.data(), sizeof captured);
+  std::memcpy(&captured, picture.bytes().data(), sizeof captured);
   const std::size_t bytes =
       synthetic_bytes(camera_, std::get<SyntheticSource>(camera_.source), rate_, picture.frame);
   const SyntheticLabel label{picture.frame, captured, camera_.id, static_cast<std::uint32_t>(bytes)};
