@@ -6,13 +6,12 @@
 #include "plan/budget.h"
 #include "rtp/data_feed.h"
 #include "rtp/holders.h"
+#include "rtp/read_pace.h"
 #include "rtp/sockets.h"
 
 namespace framelock::rtp {
 namespace {
 
-/// A paced camera would otherwise wake its thread for every packet.
-constexpr Duration kReadInterval = 1ms;
 /// For each socket in turn, so that a flood at one cannot starve the others.
 constexpr int kMaxReads = 16;
 /// Without GRO, reading a camera costs more than sending it on.
@@ -43,6 +42,7 @@ class Reader final : public ServiceLoop {
     std::shared_ptr<Pairing> pairing;
     std::optional<Input> input;
     std::array<Leg, 2> legs;
+    ReadPace pace;
     MonoTime overflow_until;
   };
 
@@ -95,7 +95,7 @@ class Reader final : public ServiceLoop {
   }
 
   void on_show() override {
-    const Duration room = least_room();
+    room_ = least_room();
     const std::map<Key, RtpInput> wanted = wanted_streams();
     std::erase_if(streams_, [&](const auto& entry) { return !wanted.contains(entry.first); });
     for (const auto& [key, setting] : wanted) {
@@ -119,7 +119,7 @@ class Reader final : public ServiceLoop {
       }
       stream.input->change(camera, setting);
       if (key.second != Use::kProxy) stream.input->set_delay(shortest_delay());
-      stream.input->set_room(room);
+      stream.input->set_room(room_);
       if (key.second == Use::kData) stream.pairing->goes_with(key.first, picture_lead(key.first));
     }
     // Only now, since cameras may have swapped their ports.
@@ -145,17 +145,16 @@ class Reader final : public ServiceLoop {
   /// Returns the arrival of the last packet that it read if more may wait, and otherwise kNever.
   MonoTime read(Stream& stream, std::size_t leg) {
     const Timebase timebase = *timebase_.get();
-    MonoTime arrival;
     const auto take = [&](const Batch& batch, Duration age) {
-      arrival = clock().now() - age;
-      stream.input->receive(arrival, timebase, batch, leg);
+      arrival_ = clock().now() - age;
+      stream.input->receive(arrival_, timebase, batch, leg);
     };
     int reads = 0;
     while (reads < kMaxReads && stream.legs.at(leg).socket->receive(space_, take) >= ReceiveSpace::kBatches)
       ++reads;
     has_read_ = true;
     is_pressed_ = is_pressed_ || reads == kMaxReads;
-    return reads == kMaxReads ? arrival : kNever;
+    return reads == kMaxReads ? arrival_ : kNever;
   }
 
   /// The thread may have stood still since it last read, so what is awaited may lie in a socket.
@@ -172,8 +171,9 @@ class Reader final : public ServiceLoop {
   SliceSink begin_slices(Id camera, FrameNumber frame, Duration latency, std::size_t bytes) {
     SliceSink sink = intake_.begin_slices(camera, frame, latency, bytes);
     if (!sink) return sink;
+    sliced_until_ = arrival_ + 2 * show().rate.period();
     const auto nearly_all =
-        static_cast<double>(bytes) * (1 - to_seconds(2 * kReadInterval) * show().rate.per_second());
+        static_cast<double>(bytes) * (1 - to_seconds(2 * ReadPace::kShortest) * show().rate.per_second());
     return [this, nearly_all, sink = std::move(sink)](Bytes so_far) {
       is_pressed_ = is_pressed_ || static_cast<double>(so_far.size()) > nearly_all;
       sink(so_far);
@@ -189,6 +189,7 @@ class Reader final : public ServiceLoop {
 
   void deliver(Key key, const Picture& picture) {
     const auto [id, use] = key;
+    streams_.at(key).pace.note_whole_frame(arrival_);
     if (use == Use::kSound)
       return intake_.deliver(id, picture.frame,
                              write_sound({id, show().sounds.at(id).format, picture.bytes()}));
@@ -202,14 +203,27 @@ class Reader final : public ServiceLoop {
   }
 
   MonoTime on_poll(MonoTime now) override {
+    MonoTime next = kNever;
+    MonoTime next_read = kNever;
+    for (auto& [key, stream] : streams_) {
+      next = std::min(next, end_waits(now, stream));
+      next_read = std::min(next_read, stream.pace.next(round_began_));
+    }
+    if (now < sliced_until_) next_read = round_began_ + ReadPace::kShortest;
     const bool is_pressed = std::exchange(is_pressed_, false);
-    if (std::exchange(has_read_, false) && !is_pressed) {
-      std::this_thread::sleep_for(round_began_ + kReadInterval - now);
+    if (std::exchange(has_read_, false) && !is_pressed && !streams_.empty()) {
+      std::this_thread::sleep_for(std::clamp(next, now, std::max(now, next_read)) - now);
       round_began_ = clock().now();
     }
-    MonoTime next = kNever;
-    for (auto& [key, stream] : streams_) next = std::min(next, end_waits(now, stream));
     return next;
+  }
+
+  /// Zero for two legs, since one would be held while the other is read.
+  Duration time_to_fill(Key key, const Input& input, const UdpSocket& socket) const {
+    if (input.setting().legs() > 1) return {};
+    // Small packets take up far more than their bytes.
+    const double mbps = std::max(show().flows.at(key.first).mbps, 10 * kSmallStreamMbps);
+    return from_seconds(socket.buffer_bytes() / bytes_in(mbps, 1s));
   }
 
   void on_status(MonoTime now, Status& status) override {
@@ -235,6 +249,7 @@ class Reader final : public ServiceLoop {
         drops += leg.kernel_drops;
       }
       if (working == nullptr) continue;
+      stream.pace.set(show().rate, room_, time_to_fill(key, *stream.input, *working));
       stream.input->report(now, status);
       status.add("rtp_in_kernel_drops_total", stream.input->labels(), drops);
       if (now >= stream.overflow_until) continue;
@@ -261,6 +276,9 @@ class Reader final : public ServiceLoop {
   bool has_read_ = false;
   bool is_pressed_ = false;
   MonoTime round_began_;
+  MonoTime arrival_;  ///< Of the last batch that was read.
+  MonoTime sliced_until_;
+  Duration room_{};
 };
 
 std::vector<Load> sources_read(const Show& show, Id gateway) {
