@@ -8,6 +8,7 @@
 #include "rtp/holders.h"
 #include "rtp/read_pace.h"
 #include "rtp/sockets.h"
+#include "show/load.h"
 
 namespace framelock::rtp {
 namespace {
