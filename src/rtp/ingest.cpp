@@ -3,12 +3,12 @@
 #include <fmt/core.h>
 
 #include "media/essence.h"
+#include "media/packet.h"
 #include "plan/budget.h"
 #include "rtp/data_feed.h"
 #include "rtp/holders.h"
 #include "rtp/read_pace.h"
 #include "rtp/sockets.h"
-#include "show/load.h"
 
 namespace framelock::rtp {
 namespace {
