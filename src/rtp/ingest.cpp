@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "media/essence.h"
+#include "media/packet.h"
 #include "plan/budget.h"
 #include "rtp/data_feed.h"
 #include "rtp/holders.h"
