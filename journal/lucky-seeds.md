@@ -63,3 +63,16 @@ With the rule that was kept, it costs a small venue its spare protection for abo
 `Commands.TwoEmptyDisksWaitForAnOrder` failed on 2 draws of 20. A desk repeats an order every 200 ms, and a router keeps its verdict on a start for 250. So the router with the old disk learnt the new era, was still in doubt,
 and took the next repeat as an order for another. That went round every 400 ms. A router now takes no order in an era in which it has not run until its doubt has lasted 3 s, as at a first start. 60 draws of 60 pass.
 A test that moved the order through 20 phases did not meet the race without the mend, and was not kept.
+`Spares.MakeUpTheTwoThatAnOrderNeeds` had failed on 10 draws of 16, and now fails on one. There the ordered start lacks a booking that was made just before two of the three disks were lost.
+
+## What is left
+`fabric_test` was played on two other seeds, and `whole_show_test` without its random drills and storms on one and about two thirds of another. Apart from the above, these hold only on some.
+
+| test | fails on | what is known |
+| --- | --- | --- |
+| `TenthTooMuchInAnyLayout/FarStandby` | 4 seeds of 32, and 2 before these mends | The standby in another hub is not limited until a frame breaks or all its packets wait. Until then it sends what the first replica sheds, with parity, and the queue reaches 100 ms |
+| `TwinGatewaysLedByEither.FollowAPause*/0` | 10 draws of 16 | In the one that was read, the twins gave one picture two numbers. `RepeatOneFrameForEachSlip*/0` did too. Not traced |
+| `OutputRemoval.ThatIsForced*` | 3 seeds of 12 | Only two routers had logged the loss when `apply` answered |
+| `Congestion.KnownBugCarriedCamerasAreBackSoon*` | 4 draws of 12 | It does not meet its bug |
+| `Congestion.ARouterKnowsWhatIsShed*` | 1 seed of 2 | Its operators made only seven takes that count, and two were warm |
+| `AsRunLog.ADayGoesEachHour*` | 11 seeds of 12 | No day expires. It polls with uptimes of its own, which it may be reading by a clock that the seed has set |
