@@ -78,12 +78,10 @@ std::pair<Version, bool> fetch_and_confirm_version(const DeskClient& desk) {
 /// A router would only raise an alarm for such a still.
 void check_stills(const Show& show, const Show* before) {
   Show changed = show;
-  for (auto& [id, output] : changed.outputs) {
-    std::erase_if(output.fallback.sources, [&](Id source) {
-      const Still* const was = before != nullptr ? lookup(before->stills, source) : nullptr;
-      return was != nullptr && was->bytes == show.stills.at(source).bytes;
-    });
-  }
+  std::erase_if(changed.stills, [&](const auto& still) {
+    const Still* const was = before != nullptr ? lookup(before->stills, still.first) : nullptr;
+    return was != nullptr && was->bytes == still.second.bytes;
+  });
   for (const auto& [still, fault] : rtp::make_stills(changed).faults) throw InputError(fault);
 }
 

@@ -11,6 +11,7 @@
 #include "plan/needs.h"
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
+#include "show/sources.h"
 #include "schedule/sound_levels.h"
 #include "show/reload.h"
 #include "show/secrets.h"
@@ -107,7 +108,7 @@ nlohmann::json outputs_on_air(const Show& running, const DeskClient& desk, Findi
 /// Whether the output could not keep that camera, sound or still.
 bool is_taken_from(const Output& output, Id source, const Show& running, const Show& next) {
   const Output& successor = next.outputs.at(output.id);
-  if (running.stills.contains(source)) return std::ranges::count(successor.fallback.sources, source) == 0;
+  if (running.stills.contains(source)) return !can_show_still(next, successor, source);
   const Camera* const camera = lookup(next.cameras, source);
   return !may_use(next, next.productions.at(output.production), source) ||
          (camera != nullptr && !can_show(successor, *camera));

@@ -13,6 +13,7 @@
 #include "io/record_folder.h"
 #include "io/store.h"
 #include "node/versions.h"
+#include "proxy/content_monitor.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
 #include "router/router.h"
@@ -46,11 +47,12 @@ Step run_venue(NodeShow& show, const Platform& /*platform*/, const OpenProcess& 
   venue.connect(tally);
   venue.add_reporter([&](Status& status) { tally.report(status); });
   proxy::Proxies proxies(process->service_setup(), venue, venue.shared_timebase());
+  proxy::ContentMonitor content(process->service_setup(), venue);
   rtp::Ingest ingest(process->service_setup(), venue, venue.shared_timebase(),
-                     std::bind_front(&proxy::Proxies::offer, &proxies), show.home().folder());
+                     std::bind_front(&proxy::Proxies::offer, &proxies), show.home().folder(), &content);
   Historian historian(venue, show.follows_crash(), show.home().folder());
   sidecar::Supervisor supervisor(process->service_setup());
-  const Step step = process->run(venue, &historian, {&ingest, &proxies, &supervisor});
+  const Step step = process->run(venue, &historian, {&ingest, &proxies, &content, &supervisor});
   venue.darken_tally();
   return step;
 }

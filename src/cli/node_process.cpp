@@ -9,6 +9,7 @@
 #include "io/metrics_server.h"
 #include "io/side_thread.h"
 #include "node/versions.h"
+#include "proxy/content_monitor.h"
 #include "router/router.h"
 #include "show/input_error.h"
 #include "show/secrets.h"
@@ -235,6 +236,7 @@ void NodeProcess::report(Status& status) {
     status.alarm("show_unsaved", config_.name, trouble + ". It is being tried again.");
   host_.report(status);
   for (const rtp::Service* service : services_) service->report(status);
+  proxy::drop_alarms_of_idle_sources(status);
   if (nmos_) nmos_->report(status);
   const auto alarms = alarms_.get();
   status.alarms.insert(status.alarms.end(), alarms->begin(), alarms->end());

@@ -1,6 +1,8 @@
 #include "desk/commands.h"
 
 #include <algorithm>
+
+#include "show/sources.h"
 #include "wire/packed.h"
 
 namespace framelock {
@@ -67,6 +69,20 @@ std::uint32_t fingerprint_of(const Press& press) {
                         details.empty() ? 0 : XXH32(details.data(), details.size(), 0));
 }
 
+/// Adds the outputs that follow those of a take, unless it names them itself. Returns their leaders.
+std::map<Id, Id> add_followers(const Show& show, Changes& changes) {
+  std::map<Id, Id> leaders;
+  for (const auto& [id, sources] : changes) {
+    const Output& leader = show.outputs.at(id);
+    const std::span<const Id> pictures = cameras_in(leader, sources);
+    if (!pictures.empty() && std::ranges::count(pictures, kNotNamed) == std::ssize(pictures)) continue;
+    for (const Id follower : leader.followers) {
+      if (changes.try_emplace(follower, pictures.begin(), pictures.end()).second) leaders[follower] = id;
+    }
+  }
+  return leaders;
+}
+
 }  // namespace
 
 void DeskCommands::submit(MonoTime now, Press press, Done done) {
@@ -130,7 +146,11 @@ void DeskCommands::number(MonoTime now, Press& press) {
 
 Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key,
                                    const PressTimes& times) {
-  if (auto* take = std::get_if<Take>(&press.action)) take->not_after = times.not_after;
+  std::map<Id, Id> leaders;
+  if (auto* take = std::get_if<Take>(&press.action)) {
+    take->not_after = times.not_after;
+    leaders = add_followers(node_.show(), take->changes);
+  }
   const ShowTime time = node_.timebase().show(now);
   last_turn_ = std::max(last_turn_ + kTurnsPerMicrosecond,
                         static_cast<std::uint64_t>(time.time_since_epoch() / 1us) * kTurnsPerMicrosecond +
@@ -150,7 +170,8 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
                     .expires = time + kAnswerTimeout - kExpiryMargin},
           .patience = times.patience,
           .may_be_misread = press.may_be_misread,
-          .version = node_.show().version};
+          .version = node_.show().version,
+          .leaders = std::move(leaders)};
 }
 
 void DeskCommands::add_those_waited_for(std::set<std::uint64_t>& turns) {

@@ -12,8 +12,8 @@ namespace framelock::rtp {
 class Diagnosis {
  public:
   /// A proxy stream may have any rate, so it is not `paced`.
-  Diagnosis(const VideoFormat& format, Rate rate, bool paced, Findings& findings)
-      : format_(format), rate_(rate), paced_(paced), meter_(rate), findings_(findings) {}
+  Diagnosis(const VideoFormat& format, Rate rate, bool paced, Findings& findings, bool is_half_rate = false)
+      : format_(format), rate_(rate), paced_(paced), is_half_rate_(is_half_rate), meter_(rate), findings_(findings) {}
 
   /// For every frame, whole or not. Returns how many frames were lost before it without a trace.
   int examine(MonoTime now, const Frame& frame);
@@ -45,6 +45,7 @@ class Diagnosis {
   VideoFormat format_;
   Rate rate_;
   bool paced_;
+  bool is_half_rate_;  ///< Whether `rate_` is half the show's.
   RateMeter meter_;
   std::optional<Previous> previous_;
   Sample sample_;

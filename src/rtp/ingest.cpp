@@ -21,12 +21,13 @@ constexpr int kThreadsPerWorker = 2;
 class Reader final : public ServiceLoop {
  public:
   Reader(const Setup& setup, Service& gateway, Intake& intake, const Latest<Timebase>& timebase,
-         Ingest::ProxyTap tap, std::shared_ptr<Holders> holders)
+         Ingest::ProxyTap tap, std::shared_ptr<Holders> holders, Inspector* inspector)
       : ServiceLoop(setup, gateway),
         intake_(intake),
         timebase_(timebase),
         tap_(std::move(tap)),
-        holders_(std::move(holders)) {}
+        holders_(std::move(holders)),
+ inspector_(inspector) {}
 
  private:
   using Use = Input::Use;
@@ -169,6 +170,7 @@ class Reader final : public ServiceLoop {
 
   /// A frame that leaves in slices has no time to spare, so its last packets are read as they come.
   SliceSink begin_slices(Id camera, FrameNumber frame, Duration latency, std::size_t bytes) {
+    if (!passes(camera)) return {};
     SliceSink sink = intake_.begin_slices(camera, frame, latency, bytes);
     if (!sink) return sink;
     const auto nearly_all =
@@ -188,16 +190,23 @@ class Reader final : public ServiceLoop {
 
   void deliver(Key key, const Picture& picture) {
     const auto [id, use] = key;
-    if (use == Use::kSound)
-      return intake_.deliver(id, picture.frame,
-                             write_sound({id, show().sounds.at(id).format, picture.bytes}));
+    if (use == Use::kSound) {
+      const Sound& sound = show().sounds.at(id);
+      if (inspector_ != nullptr) inspector_->listen_to(sound, picture);
+      if (passes(id)) intake_.deliver(id, picture.frame, write_sound({id, sound.format, picture.bytes}));
+      return;
+    }
     if (Stream* const data = lookup(streams_, Key(id, Use::kData)); data != nullptr && use == Use::kPicture)
       data->input->note_picture(picture.timestamp - picture_lead(id));
-    if (use != Use::kProxy) intake_.deliver(flow_of(key), picture.frame, picture.bytes);
+    if (use == Use::kData || (use == Use::kPicture && passes(id))) intake_.deliver(flow_of(key), picture.frame, picture.bytes);
     const Camera& camera = show().cameras.at(id);
-    if (use == Use::kProxy || (use == Use::kPicture && !std::get<RtpSource>(camera.source).proxy))
+    if (use == Use::kProxy || (use == Use::kPicture && !std::get<RtpSource>(camera.source).proxy)) {
       tap_(camera, picture);
+      if (inspector_ != nullptr) inspector_->look_at(camera, picture);
+    }
   }
+
+  bool passes(Id source) const { return inspector_ == nullptr || inspector_->passes(source); }
 
   MonoTime on_poll(MonoTime now) override {
     const bool is_pressed = std::exchange(is_pressed_, false);
@@ -253,6 +262,7 @@ class Reader final : public ServiceLoop {
   const Latest<Timebase>& timebase_;
   Ingest::ProxyTap tap_;
   std::shared_ptr<Holders> holders_;
+  Inspector* inspector_;
 
   std::map<Key, Stream> streams_;
   ReceiveSpace space_;
@@ -281,14 +291,14 @@ std::vector<Load> sources_read(const Show& show, Id gateway) {
 }  // namespace
 
 Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timebase, const ProxyTap& tap,
-               const std::filesystem::path& notes)
+               const std::filesystem::path& notes, Inspector* inspector)
     : Service(setup, sources_read) {
   const std::string name =
       fmt::format("holders-{:08x}-{:08x}", static_cast<std::uint32_t>(id_of(setup.show->name)),
                   static_cast<std::uint32_t>(setup.self));
   const auto holders = std::make_shared<Holders>(notes.empty() ? notes : notes / name);
   start<Reader>("rtp in", Priority::kMedia, kThreadsPerWorker * setup.show->nodes.at(setup.self).workers,
-                setup, intake, timebase, tap, holders);
+                setup, intake, timebase, tap, holders, inspector);
 }
 
 }  // namespace framelock::rtp

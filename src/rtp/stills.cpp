@@ -10,6 +10,7 @@
 #include "rtp/payload.h"
 #include "show/load.h"
 #include "show/setting.h"
+#include "show/sources.h"
 
 namespace framelock::rtp {
 namespace {
@@ -62,9 +63,8 @@ std::vector<PictureToMake> pictures_of(const Show& show) {
   std::vector<PictureToMake> pictures;
   std::map<std::tuple<Id, std::string, std::size_t>, std::size_t> places;
   for (const auto& [id, output] : show.outputs) {
-    for (const Id source : output.fallback.sources) {
-      const Still* still = lookup(show.stills, source);
-      if (still == nullptr) continue;
+    for (const auto& [source, still] : show.stills) {
+      if (!can_show_still(show, output, source)) continue;
       // The ways to the receivers have room for a camera's frames.
       const auto most_bytes =
           std::min(kMaxFrameBytes,
@@ -73,7 +73,7 @@ std::vector<PictureToMake> pictures_of(const Show& show) {
       const VideoFormat format = output.format.value_or(VideoFormat{Encoding::kJpeg, 16, 16});
       const auto [place, is_new] =
           places.try_emplace({source, format.to_string(), most_bytes}, pictures.size());
-      if (is_new) pictures.push_back({still, format, most_bytes});
+      if (is_new) pictures.push_back({&still, format, most_bytes});
       pictures.at(place->second).outputs.push_back(id);
     }
   }
@@ -116,8 +116,9 @@ std::map<Id, GrainPtr> make_slates(const Show& show, Id receiver) {
       const Output& output = show.outputs.at(id);
       const Delivery* delivery = output.delivery_to(receiver);
       const auto is_still = [&](Id source) { return show.stills.contains(source); };
-      return delivery == nullptr || delivery->rtp.empty() ||
-             *std::ranges::find_if(output.fallback.sources, is_still) != picture.still->id;
+      const auto first = std::ranges::find_if(output.fallback.sources, is_still);
+      return delivery == nullptr || delivery->rtp.empty() || first == output.fallback.sources.end() ||
+             *first != picture.still->id;
     });
     if (!picture.outputs.empty()) make(show, picture, {}, stills);
   }

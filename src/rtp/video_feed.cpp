@@ -9,13 +9,14 @@
 
 namespace framelock::rtp {
 
-VideoFeed::VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, bool paced)
+VideoFeed::VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, bool paced, bool is_half_rate)
     : Feed(std::move(setup)),
       format_(format),
+      own_rate_{rate_.frames, rate_.seconds * (is_half_rate ? 2 : 1)},
       assembler_(
-          format.encoding, rate_.period(), ntp_extension, [this](const Frame& frame) { on_frame(frame); },
+          format.encoding, own_rate_.period(), ntp_extension, [this](const Frame& frame) { on_frame(frame); },
           std::bind_front(&VideoFeed::on_payload, this)),
-      diagnosis_(format, rate_, paced, findings) {}
+      diagnosis_(format, own_rate_, paced, findings, is_half_rate) {}
 
 bool VideoFeed::add(const Packet& packet) {
   // Some senders give both fields one timestamp, which is all that tells the assembler's frames apart.
@@ -105,12 +106,25 @@ void VideoFeed::offer_picture(const Frame& frame) {
   auto sighting = sight(frame);
   if (!sighting) return;
   if (leaps_ahead(*sighting)) return drop("timing");
-  sighting->reorders = format_.encoding == Encoding::kH264;
-  sighting->is_out_of_order |= sighting->reorders;
-  const Placement placement = owner_.pairing().place(*sighting);
+  place(*sighting, frame);
+  if (own_rate_ == rate_) return;
+  // As if it had been sent again a period later, so that twins agree on the second frame as on any other.
+  sighting->timestamp += timestamp_of(rate_, 1);
+  sighting->frame += 1;
+  sighting->came += rate_.period();
+  if (sighting->captured) *sighting->captured += rate_.period();
+  sighting->may_follow_loss = false;
+  place(*sighting, frame);
+}
+
+void VideoFeed::place(Sighting sighting, const Frame& frame) {
+  last_sighting_ = sighting;
+  sighting.reorders = format_.encoding == Encoding::kH264;
+  sighting.is_out_of_order |= sighting.reorders;
+  const Placement placement = owner_.pairing().place(sighting);
   if (placement.slipped) owner_.count_slip();
   if (!placement.placed()) return drop_unplaced(placement.fate);
-  owner_.air({placement.frame, picture_, frame.packets, frame.timestamp});
+  owner_.air({placement.frame, picture_, frame.packets, sighting.timestamp});
 }
 
 /// A timestamp that has gained about a period on its arrival, and skips a frame though no packet is missing,

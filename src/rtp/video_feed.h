@@ -9,7 +9,7 @@ namespace framelock::rtp {
 class VideoFeed final : public Feed {
  public:
   /// A proxy stream may have any rate, so it is not `paced`.
-  VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, bool paced);
+  VideoFeed(Setup setup, const VideoFormat& format, int ntp_extension, bool paced, bool is_half_rate);
 
   bool add(const Packet& packet) override;
 
@@ -22,11 +22,13 @@ class VideoFeed final : public Feed {
   /// False if the frame is dropped.
   bool unpack(const Frame& frame, Buffer& picture);
   void offer_picture(const Frame& frame);
+  void place(Sighting sighting, const Frame& frame);
   bool leaps_ahead(const Sighting& picture);
   void refuse(std::string mismatch);
   bool on_payload(std::uint32_t timestamp, bool is_first, Bytes payload);
 
   VideoFormat format_;
+  Rate own_rate_;  ///< The show's, or half of it.
   Assembler assembler_;
   Diagnosis diagnosis_;
   Buffer picture_;

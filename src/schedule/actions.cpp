@@ -30,7 +30,9 @@ struct Step {
     if (std::ranges::any_of(in_order, [&](Id id) { return is_overtaken_on(id); })) return Reason::kOvertaken;
     const Reason reason = std::visit(*this, command.action);
     if (reason != Reason::kNone || command.replaces) return reason;
-    for (const Id id : in_order) note_as_last(state.outputs.at(id));
+    for (const Id id : in_order) {
+      if (OutputState* output = lookup(state.outputs, id)) note_as_last(*output);  // A follower may have gone.
+    }
     return reason;
   }
 
@@ -57,7 +59,7 @@ struct Step {
   Reason operator()(const Take& take) {
     const Changes changes = changes_in(state, command);
     for (const auto& [id, sources] : changes) {
-      if (take.changes.at(id).empty()) {
+      if (!command.leaders.contains(id) && take.changes.at(id).empty()) {
         if (const Reason reason = check_preview(id); reason != Reason::kNone) return reason;
       }
       if (const Reason reason = check(id, sources); reason != Reason::kNone) return reason;

@@ -113,10 +113,18 @@ bool has_booking_in(const ScheduleState& state, FrameNumber from, FrameNumber un
 
 Changes changes_in(const ScheduleState& state, const Command& command) {
   Changes changes = changes_of(command);
-  if (!takes_preview(command)) return changes;
+  if (!takes_preview(command) && command.leaders.empty()) return changes;
   for (auto& [id, sources] : changes) {
     const OutputState* output = lookup(state.outputs, id);
     if (sources.empty() && output != nullptr) sources = output->preview();
+  }
+  for (const auto& [follower, leader] : command.leaders) {
+    changes.erase(follower);
+    const OutputState* output = lookup(state.outputs, follower);
+    if (output == nullptr || !output->locked_by.empty() || !changes.contains(leader)) continue;
+    Sources pictures = changes.at(leader);
+    pictures.resize(output->layers(), kNotNamed);
+    if (!named_sources(pictures).empty()) changes[follower] = std::move(pictures);
   }
   return changes;
 }

@@ -150,7 +150,8 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
 /// Whether any output has a booking on a frame from `from` on, and before `until`.
 bool has_booking_in(const ScheduleState& state, FrameNumber from, FrameNumber until);
 
-/// A command's changes, with what now stands on preview where a take asks for that.
+/// A command's changes, with what now stands on preview where a take asks for that. A follower is left
+/// out if it is locked, or if its leader's picture is not cut.
 Changes changes_in(const ScheduleState& state, const Command& command);
 
 /// The sources that stay on air if this command cancels the bookings that it names now.

@@ -33,10 +33,13 @@ struct Draft {
   Pins pins;
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
+  ContentWatch watch;  ///< That of [video].
   bool is_on_air_by_default = true;
   std::set<std::string> source_specific_groups;  ///< As they were claimed.
   std::vector<std::pair<SentStream, Setting>> sent_streams;
   std::vector<std::pair<Id, Setting>> hand_offs;  ///< Each table, with its output.
+  /// Each table, with the output and the name of each of its sources.
+  std::vector<std::pair<Setting, std::vector<std::pair<Id, std::string>>>> recorders;
   /// Sounds with neither `rtp` nor `test_tone`, by name, but for those of synthetic cameras.
   std::vector<std::pair<std::string, Setting>> unasked_tones;
 
@@ -82,7 +85,11 @@ void read_catalogue(Draft& draft, const Setting& file);
 /// Part of reading an output. It has the production carry the cameras that it names.
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,
                    Output& output);
+/// Those that no fallback need name.
+void read_stills(Draft& draft, const Setting& names);
 /// Part of reading a production, once it has its outputs.
+void read_followers(Show& show, const Production& production, const std::vector<NamedEntry>& outputs);
+/// Likewise.
 std::vector<Salvo> read_salvos(const Show& show, const Production& production, const Setting& tables);
 void read_apis(Draft& draft, const Setting& file);
 void read_nmos(Draft& draft, const Setting& file);
@@ -92,6 +99,8 @@ void read_endpoints(Draft& draft);
 void read_dscp(Show& show, const Setting& network);
 /// Comes after the endpoints, since a twin sends its leg to the other's machine.
 void read_hand_offs(Draft& draft);
+/// Likewise.
+void read_recorders(Draft& draft);
 /// Fails if two streams go to one address. The endpoints say which receivers share a machine.
 void check_sent_streams(const Draft& draft);
 

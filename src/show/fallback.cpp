@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <regex>
 
 #include "show/draft.h"
@@ -8,7 +9,14 @@
 namespace framelock {
 namespace {
 
-Id read_still(Draft& draft, const Setting& name, bool is_file) {
+constexpr std::size_t kMaxListedStills = 16;
+
+/// Empty if that is no still's name.
+std::optional<Id> read_still(Draft& draft, const Setting& name) {
+  static const std::regex kPictureFile(R"(\.(png|jpe?g|jxs))", std::regex::icase);
+  const bool is_file =
+      std::regex_match(std::filesystem::path(name.text()).extension().string().substr(0, 8), kPictureFile);
+  if (!is_file && name.text() != "black" && name.text() != "bars") return std::nullopt;
   Still still{.file = is_file ? name.path() : std::filesystem::path()};
   still.name = "still/" + (is_file ? still.file.filename().string() : name.text());
   const Still* known = lookup_named(draft.show.stills, still.name);
@@ -41,13 +49,10 @@ std::vector<Id> read_local_cameras(const Show& show, const Setting& name, Produc
 }
 
 Id read_source(Draft& draft, const Setting& name, Production& production, const Output& output) {
-  static const std::regex kPictureFile(R"(\.(png|jpe?g|jxs))", std::regex::icase);
   const std::string text = name.text();
   const Camera* camera = lookup_named(draft.show.cameras, text);
   if (camera == nullptr) {
-    const bool is_file =
-        std::regex_match(std::filesystem::path(text).extension().string().substr(0, 8), kPictureFile);
-    if (is_file || text == "black" || text == "bars") return read_still(draft, name, is_file);
+    if (const auto still = read_still(draft, name)) return *still;
     name.fail(fmt::format(
         R"("{}" is not a camera of the show, "black", "bars", or a .png, .jpg or .jxs file)", text));
   }
@@ -59,6 +64,18 @@ Id read_source(Draft& draft, const Setting& name, Production& production, const 
 
 const std::vector<Id>& Fallback::sources_for(Id venue) const {
   return by_venue.empty() ? sources : by_venue.at(by_venue.contains(venue) ? venue : Id{});
+}
+
+bool Still::is_codestream() const { return boost::algorithm::iends_with(name, ".jxs"); }
+
+void read_stills(Draft& draft, const Setting& names) {
+  if (names.list().size() > kMaxListedStills)
+    names.fail(fmt::format("may list at most {} stills", kMaxListedStills));
+  for (const Setting& name : names.list()) {
+    const auto still = read_still(draft, name);
+    if (!still || draft.show.stills.at(*still).is_codestream())
+      name.fail(fmt::format(R"("{}" is not "black", "bars", or a .png or .jpg file)", name.text()));
+  }
 }
 
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,

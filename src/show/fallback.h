@@ -25,6 +25,9 @@ struct Still {
   std::string name;            ///< "still/black", "still/bars" or "still/slate.png".
   std::filesystem::path file;  ///< Empty for the first two.
   Buffer bytes;                ///< Of the file, in a show that was read from a version.
+
+  /// A .jxs file, which suits only one format.
+  bool is_codestream() const;
 };
 
 struct Fallback {

@@ -1,9 +1,10 @@
-// The show file's hand-offs: outputs that a receiver sends on as SRT.
+// The show file's hand-offs and recorders: outputs that a receiver sends on as SRT, or into files.
 #pragma once
 
 #include <filesystem>
 #include <string>
 
+#include "time/time.h"
 #include "wire/address.h"
 #include "wire/id.h"
 
@@ -18,6 +19,18 @@ struct HandOff {
   double mbps = 0;            ///< Of each layer's H.264.
   Address listen;             ///< Where the first of its RTP streams is sent.
   std::filesystem::path sdp;  ///< Lists those streams.
+};
+
+struct RecorderConfig {
+  std::string name;  ///< "world/out1/record".
+  std::string source;  ///< The name of the output or camera.
+  std::filesystem::path folder;
+  Duration file_length{};
+  double keep_free_gb = 0;
+  // As in HandOff.
+  Id receiver{};
+  Address listen;
+  std::filesystem::path sdp;
 };
 
 }  // namespace framelock

@@ -252,14 +252,16 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
   production.carried = read_carried(draft, production, table["carry"]);
   read_shuffles(draft, table["shuffle"], production);
 
-  for (const NamedEntry& entry :
-       read_entries(name, table["outputs"], table["output"], "out", kMaxProductionOutputs)) {
+  const std::vector<NamedEntry> entries =
+      read_entries(name, table["outputs"], table["output"], "out", kMaxProductionOutputs);
+  for (const NamedEntry& entry : entries) {
     Output output = read_output(draft, entry, table, production, placed.survive, placed.receivers);
     draft.add_label(entry.name, entry.table);
     read_fallback(draft, entry.table, table, production, output);
     production.outputs.push_back(output.id);
     show.outputs.emplace(production.outputs.back(), std::move(output));
   }
+  read_followers(show, production, entries);
   if (production.outputs.empty()) table["outputs"].fail(fmt::format("{} needs at least one output", name));
   if (std::ssize(show.outputs) > kMaxOutputs)
     table["outputs"].fail(fmt::format("a show may have at most {} outputs", kMaxOutputs));
@@ -301,6 +303,9 @@ void read_productions(Draft& draft, const Setting& file) {
   for (const Setting& table : tables) placed.push_back(place_production(draft, table, placement));
   for (const std::size_t place : upstream_first(tables)) fill_production(draft, tables[place], placed[place]);
   choose_initial_cameras(draft.show);
+  for (auto& [id, output] : draft.show.outputs) {
+    if (output.leader != Id{}) output.initial = draft.show.outputs.at(output.leader).initial;
+  }
 }
 
 void read_catalogue(Draft& draft, const Setting& file) {

@@ -9,6 +9,7 @@
 #include "show/output_shape.h"
 #include "show/secrets.h"
 #include "show/shuffles.h"
+#include "show/sources.h"
 
 namespace framelock {
 namespace {
@@ -240,11 +241,11 @@ bool loses_source(const Show& running, const Show& next, const Output& was, cons
     return std::ranges::count(next.productions.at(was.production).venues, id) == 0 ||
            std::ranges::any_of(venue.cameras, loses_camera) || std::ranges::any_of(venue.sounds, loses_sound);
   };
-  const auto loses_still = [&](Id id) {
-    return running.stills.contains(id) && std::ranges::count(output.fallback.sources, id) == 0;
+  const auto loses_still = [&](const auto& still) {
+    return can_show_still(running, was, still.first) && !can_show_still(next, output, still.first);
   };
   return std::ranges::any_of(production.venues, loses_venue) ||
-         std::ranges::any_of(was.fallback.sources, loses_still) ||
+         std::ranges::any_of(running.stills, loses_still) ||
          changes_shuffles(running, next, was.production) ||
          !std::ranges::equal(was.sound,
                              std::span(output.sound).first(std::min(was.sound.size(), output.sound.size())),

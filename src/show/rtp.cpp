@@ -157,6 +157,11 @@ RtpSource read_rtp_source(Draft& draft, const Setting& camera, const Setting& ve
       proxy["format"].fail("a proxy stream must be jpeg, h264 or raw");
     source.proxy = read_rtp_input(draft, proxy, venue, inherited);
   }
+  source.picture.is_half_rate = camera["half_rate"].flag(false);
+  if (source.picture.is_half_rate && source.srt)
+    camera["half_rate"].fail("is of no use, since SRT is brought to the show's rate as it is decoded");
+  if (source.picture.is_half_rate && std::get<VideoFormat>(source.picture.format).interlaced)
+    camera["half_rate"].fail("needs a progressive format, since fields that are shown twice go back in time");
   return source;
 }
 

@@ -154,6 +154,7 @@ struct Camera {
   std::variant<SyntheticSource, RtpSource, OutputSource> source;
   Id sound{};  ///< None if it has no sound.
   std::optional<CameraData> data;
+  ContentWatch watch;
 };
 
 /// One receiver's taking of one output.
@@ -178,6 +179,10 @@ struct Output {
   std::string first_name;  ///< `name` as it was before any rename.
   bool is_on_air = false;  ///< Viewers see it, so what it shows has tally.
   std::vector<HandOff> hand_offs;
+  std::vector<RecorderConfig> recorders;
+  Id leader{};  ///< The output with whose picture its own is cut, if any.
+  std::vector<Id> followers;  ///< Those that it leads.
+  bool is_iso = false;  ///< It is there to record one camera, so it cannot be cut.
 
   /// Its picture, its sound levels and then its data, as in Show::output_flows.
   std::vector<Id> flows() const;

@@ -27,6 +27,7 @@ Show parse_pinned_show(std::string_view text, const std::filesystem::path& origi
   read_hubs(draft, file);
   read_venue_hubs(draft, file);
   read_network(draft, file);
+  read_stills(draft, file["stills"]);
   read_productions(draft, file);
   read_catalogue(draft, file);
   number_destinations(draft.show, pins);

@@ -36,6 +36,9 @@ void add_sound(Draft& draft, const Setting& table, const Setting& venue, Sound s
   Show& show = draft.show;
   sound.format = table ? read_format(table["format"]) : test_format(draft);
   if (table["rtp"]) sound.rtp = read_rtp_input(draft, table, venue, like_picture(camera, sound.format));
+  ContentWatch inherited = read_content_watch(venue["watch"], draft.watch);
+  if (camera != nullptr) inherited = camera->watch;
+  sound.watch = read_content_watch(table["watch"], inherited);
   const bool is_asked_for = table["test_tone"].flag(false);
   if (sound.rtp && is_asked_for) table["test_tone"].fail("a sound with `rtp` cannot also be a test tone");
   const bool follows_test_picture = camera != nullptr && !format_of(*camera);

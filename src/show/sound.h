@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "show/content_watch.h"
 #include "show/rtp.h"
 #include "wire/id.h"
 
@@ -30,6 +31,7 @@ struct Sound {
   Id camera{};  ///< None if it stands alone.
   SoundFormat format;
   std::optional<RtpInput> rtp;  ///< Without it, a gateway makes a test tone. A cascade has neither.
+  ContentWatch watch;
 };
 
 /// A camera's ancillary data.

@@ -59,6 +59,14 @@ std::optional<Id> sound_named(const Show& show, std::string_view name) {
   return std::nullopt;
 }
 
+bool can_show_still(const Show& show, const Output& output, Id still) {
+  const Still* const found = lookup(show.stills, still);
+  const auto tells_its_format = [&](const auto& other) {
+    return other.second.format == output.format && std::ranges::count(other.second.fallback.sources, still) > 0;
+  };
+  return found != nullptr && (!found->is_codestream() || std::ranges::any_of(show.outputs, tells_its_format));
+}
+
 Mistake check_sources(const Show& show, const Production& production, const Output& output,
                       const Sources& sources) {
   const std::span<const Id> cameras = cameras_in(output, sources);
@@ -74,8 +82,8 @@ Mistake check_sources(const Show& show, const Production& production, const Outp
   for (const Id id : cameras) {
     if (id == kNotNamed) continue;
     if (show.stills.contains(id)) {
-      if (std::ranges::count(output.fallback.sources, id) > 0) continue;
-      return fmt::format("{}: {} is not one of its fallbacks", output.name, show.name_of(id));
+      if (can_show_still(show, output, id)) continue;
+      return fmt::format("{}: {} is a picture of another format", output.name, show.name_of(id));
     }
     const Camera* camera = lookup(show.cameras, id);
     if (camera == nullptr) return fmt::format("{}: there is no camera {}", output.name, show.name_of(id));

@@ -15,6 +15,9 @@ std::optional<Id> picture_named(const Show& show, std::string_view name);
 /// The sound or shuffle with that name, or that camera's, or kFollow for "follow".
 std::optional<Id> sound_named(const Show& show, std::string_view name);
 
+/// Whether the show has that still, and it suits the output.
+bool can_show_still(const Show& show, const Output& output, Id still);
+
 /// Why the output cannot be cut to these, naming it and the cause.
 std::optional<std::string> check_sources(const Show& show, const Production& production, const Output& output,
                                          const Sources& sources);

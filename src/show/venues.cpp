@@ -39,14 +39,18 @@ Camera read_camera(Draft& draft, const NamedEntry& entry, const Setting& venue_t
           .venue = venue,
           .proxy = draft.claim(entry.name + "/proxy", first_name + "/proxy", entry.named_at),
           .mbps = read_mbps(entry.table["mbps"], draft.show.rate, defaults),
-          .source = source};
+          .source = source,
+          .watch = read_content_watch(entry.table["watch"], read_content_watch(venue_table["watch"], draft.watch))};
 }
 
 void add_flows(Show& show, const Camera& camera) {
   constexpr double kProxyMbps = 4;
   const auto* synthetic = std::get_if<SyntheticSource>(&camera.source);
+  const auto* rtp = std::get_if<RtpSource>(&camera.source);
+  // At half the rate, a picture takes two periods to come.
+  const Duration longer = rtp != nullptr && rtp->picture.is_half_rate ? show.rate.period() : 0ns;
   const Duration intake = synthetic == nullptr || synthetic->scans
-                              ? FrameTimeline::real_intake(show.rate, stated_latency(camera))
+                              ? FrameTimeline::real_intake(show.rate, stated_latency(camera) + longer)
                               : 0ns;
   show.flows[camera.id] = {camera.id, camera.id, Essence::kPicture, camera.venue, camera.mbps, intake};
   show.flows[camera.proxy] = {camera.proxy, camera.id, Essence::kProxy, camera.venue, kProxyMbps, intake};
@@ -104,6 +108,7 @@ void read_venue(Draft& draft, const Setting& table, CameraDefaults defaults) {
 void read_venues(Draft& draft, const Setting& file) {
   const Setting video = file["video"];
   draft.sound_channels = video["sound_channels"].count(0, kMaxChannels, 0);
+  draft.watch = read_content_watch(video["watch"], {});
   CameraDefaults defaults;
   defaults.synthetic.size_spread = video["size_spread"].number(0, 1, 0);
   defaults.synthetic.scans = video["scan"].flag(false);

@@ -204,12 +204,25 @@ double Publisher::loss_to_routers(MonoTime now) {
   return loss / std::max(paths, 1);
 }
 
+/// A cold camera that has just died is not idle, since a director may be about to cut to it.
+bool Publisher::is_idle(MonoTime now, Id source) const {
+  constexpr Duration kMissedFor = 10min;
+  const SourceStatus& twin = twin_.status();
+  return !is_wanted(source) && std::ranges::count(announced_.shed, source, &std::pair<Id, Id>::second) == 0 &&
+         (!newest_frames_.contains(source) || now - last_signal_.at(source) > kMissedFor) &&
+         (twin.said == ShowTime{} || std::ranges::count(twin.no_signal, source) > 0);
+}
+
 void Publisher::report(MonoTime now, Status& status) {
   workers_.report(status);
   monitor_.report(status);
   subscriptions_.report(status);
   status.add("streams_sent", {}, static_cast<double>(plan_.get()->orders.size()));
   for (const Id source : no_signal_) {
+    if (is_idle(now, source)) {
+      status.add("source_idle", {{"camera", node_.show().name_of(source)}}, 1);
+      continue;
+    }
     status.alarm("no_signal", node_.show().name_of(source),
                  node_.show().sounds.contains(source) ? "No samples are coming from this sound."
                  : node_.show().outputs.contains(source)

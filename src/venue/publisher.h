@@ -38,6 +38,8 @@ class Publisher : public Intake {
   bool is_new_by(MonoTime time) const;
   void publish_plan(std::map<Id, std::vector<SendOrder>> orders);
   void announce_sources(MonoTime now);
+  /// For a source with no signal: whether nobody misses it.
+  bool is_idle(MonoTime now, Id source) const;
   double loss_to_routers(MonoTime now);
 
   Node& node_;

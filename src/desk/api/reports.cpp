@@ -119,6 +119,7 @@ Json describe_output(const Show& show, const Output& output) {
           {"sound", std::move(sound)},
           {"replicas", names_of(show, output.replicas)},
           {"fallback", names_of(show, output.fallback.sources)},
+          {"follows", output.leader != Id{} ? Json(show.name_of(output.leader)) : Json()},
           {"fallback_after_ms", to_ms(output.fallback.after)},
           {"playout_ms", playout_ms}};
 }
@@ -234,7 +235,10 @@ Json report_show(const Show& show, const NodeConfig& desk, const TokenScope& sco
   for (const Id id : scope.productions()) {
     productions.push_back(describe_production(show, show.productions.at(id)));
   }
+  std::set<std::string> stills;
+  for (const auto& [id, still] : show.stills) stills.insert(still.name);
   return {{"name", show.name},
+          {"stills", stills},
           {"desk", desk.name},
           {"hub", show.name_of(desk.site)},
           {"rate", {{"frames", show.rate.frames}, {"seconds", show.rate.seconds}}},
