@@ -15,6 +15,7 @@ import { listOutputs, pickOutput } from "./outputs.js";
 import { Pages } from "./pages.js";
 import { Pictures } from "./pictures.js";
 import { Salvos } from "./salvos.js";
+import { Stills } from "./stills.js";
 import { programAt, Switcher } from "./switcher.js";
 
 export class Gallery {
@@ -26,6 +27,7 @@ export class Gallery {
   #levels;
   #booking;
   #salvos;
+  #stills;
   #layout;
   /** What the page was last laid out for. @type {{show?: unknown, rows?: string, hasBeenLive?: boolean}} */
   #laidOut = {};
@@ -46,6 +48,7 @@ export class Gallery {
     this.#levels = new Levels(desk, this.switcher, sound);
     this.#booking = new BookingDialog(desk, this.switcher);
     this.#salvos = new Salvos(this.switcher, this.#booking);
+    this.#stills = new Stills(this.switcher);
     this.#layout = new Layout(desk, ({ label, isTile }) =>
       isTile
         ? this.switcher.refuseCamera(label, "the tiles have just moved")
@@ -82,6 +85,7 @@ export class Gallery {
     this.#levels.update();
     this.#booking.update();
     this.#salvos.update();
+    this.#stills.update(this.#desk.show?.stills ?? []);
     this.#troubles.update(this.switcher.chosen.production, this.switcher.outputs);
     this.#describeOutput();
     this.#describeTake();

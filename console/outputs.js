@@ -60,14 +60,16 @@ export function listOutputs(switcher) {
       toggle("Salvo", salvo.has(name), () => switcher.toggleSalvo(output)),
       toggle("Lock", Boolean(holder), () => switcher.toggleLock(output)),
     ]);
+    const leader = switcher.production?.outputs.find((each) => each.name === name)?.follows;
     const own = switcher.previewOf(output);
     const setter = own.length > 0 ? null : output.previewed_by;
     const preview = setter ? output.preview.flatMap((camera) => camera ?? []) : own;
-    refill(text, [program, lost, preview, setter, holder, trouble, isAway], () => [
+    refill(text, [program, lost, preview, setter, holder, trouble, isAway, leader], () => [
       make(
         "p",
         {},
         make("b", {}, oneLine(splitName(name)[1])),
+        ...(leader && !holder ? [styled("note", `follows ${splitName(leader)[1]}`)] : []),
         ...(trouble ? [make("strong", { className: "off-air" }, trouble)] : []),
         ...(isAway ? [styled("breakaway", "BREAKAWAY")] : []),
       ),

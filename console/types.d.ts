@@ -13,6 +13,7 @@ export interface Show {
   rate: { frames: number; seconds: number };
   cameras: { name: string; id: string; venue: string; late_ms?: number }[];
   sounds: { name: string; id: string; venue: string; format: string }[];
+  stills: string[];
   productions: Production[];
 }
 
@@ -23,7 +24,7 @@ export interface Production {
   usual_lead_ms: number;
   venues: string[];
   salvos: Salvo[];
-  outputs: { name: string; id: string; layers: number; sound: { format: string; least_channels?: number; shuffles?: { name: string; id: string }[] }[]; playout_ms: Record<string, number> }[];
+  outputs: { name: string; id: string; follows: string | null; layers: number; sound: { format: string; least_channels?: number; shuffles?: { name: string; id: string }[] }[]; playout_ms: Record<string, number> }[];
 }
 
 export interface Moment {

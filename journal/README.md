@@ -123,6 +123,7 @@ The last column names what a later entry has replaced.
 | [nmos-one-owner](nmos-one-owner.md) | Why the later request owns an address, and what receivers that cannot hear each other cannot know. | |
 | [hand-off-as-a-sidecar](hand-off-as-a-sidecar.md) | Why the hand-off has its own RTP and SRT, and ffmpeg only encodes. TR-07, and how a node keeps a process running. | |
 | [srt-in](srt-in.md) | Decoding in a sidecar, playing its bursts evenly, and cameras that are late. | |
+| [small-gallery-things](small-gallery-things.md) | Half-rate cameras, black and frozen ones, followers, stills and idle inputs. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |

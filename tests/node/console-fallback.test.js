@@ -59,9 +59,10 @@ test("a fallback is plain everywhere, until an operator cuts away", async () => 
   assert.deepEqual(tab.errors, []);
 });
 
-test("an operator may take an output's own still, and no other's", async () => {
+test("an operator may take any still on any output", async () => {
   assert.equal((await show.take(OUTPUT, ["still/slate.png"])).result, "ack");
-  assert.match((await show.take("world/out2", ["still/slate.png"])).error, /not one of its fallbacks/);
+  assert.equal((await show.take("world/out2", ["still/slate.png"])).result, "ack");
+  assert.match((await show.take("world/out2", ["still/other.png"])).error, /still\/other\.png/);
 });
 
 test("a still reaches playout in the output's format, from a camera that never started", async () => {

@@ -21,7 +21,8 @@ before(async () => {
       shuffle = { name = "voice", channels = ["v1/voice:1", "silence"] }
       [[production.output]]\nname = "main"\n${JPEG}
       sound = { format = "L24/48000/2", follow = "venue", channels = "3-4" }
-      hand_off = { name = "<i>bbc", port = 26100, url = "srt://${show.ip}:9000?mode=listener" }`,
+      hand_off = { name = "<i>bbc", port = 26100, url = "srt://${show.ip}:9000?mode=listener" }
+      [[production.output]]\nname = "clean"\n${JPEG}\nfollows = "main"\nfallback = "bars"\nfallback_after_ms = 60000`,
   });
   [browser] = await Promise.all([launchBrowser(), show.up()]);
 });
@@ -63,4 +64,13 @@ test("a level is cut to a shuffle, and the as-run log has its channels, also whe
     ["world/voice [v1/voice:1; silence]", "world/voice [v1/voice:1; v1/mix:8]", "v1/mix [v1/mix:3-4]"],
   );
   assert.equal((await show.call("/v1/as-run?camera=world/voice")).body.cuts.length, 2);
+});
+
+test("a still is lined up and taken, and the output that follows goes with it", async () => {
+  const tab = await new Tab(await browser.newPage()).open(`${show.url}/#token=${show.token}`);
+  await tab.page.click("#open-stills");
+  await tab.page.click("#still-list button");
+  await tab.says("#preview-name", "bars");
+  await tab.page.click("#take");
+  await tab.says("#outputs", /clean\s*follows main.*bars/s);
 });

@@ -48,7 +48,8 @@ class FreeVenue {
       Input& input = gateway->inputs.at(kind).emplace(
           "v1/cam1", kind == kData ? Input::Use::kData : Input::Use::kPicture,
           RtpInput{.format = kind == kData ? RtpFormat(AncillaryFormat{}) : kTiny,
-                   .timing = Timing::kArrival},
+                   .timing = Timing::kArrival,
+                   .is_half_rate = is_set_to_half_rate},
           rate, [this, index, kind](const Picture& picture) { note(index, kind, picture); }, pairing);
       input.set_room(room);
     }
@@ -73,6 +74,8 @@ class FreeVenue {
   std::mt19937 dice;
   ShowTime now = rate.capture(rate.frame_at(Rate{}.capture(kToday)));
   double drift = 0;
+  int periods_apart = 1;
+  bool is_set_to_half_rate = false;
   double stamp_step = 1;          ///< In ticks. Timestamps are rounded down to it.
   int cue_every = 1;              ///< Pictures.
   bool has_second_stamp = false;  ///< A quarter of a period after each cue, there is another.
@@ -143,9 +146,9 @@ class FreeVenue {
       send(kData, packers_[kData].frame({cue(2 * serial + 1)}, timestamp + std::lround(period / 4)),
            rate.period() / 4);
     }
-    stamp_ += period;
+    stamp_ += periods_apart * period;
     late = std::max(late + growth, 0ns);
-    next_shot_ += from_seconds((1 + drift) / rate.per_second());
+    next_shot_ += from_seconds(periods_apart * (1 + drift) / rate.per_second());
   }
 
   /// One ANC packet with five user words, which hold the serial number.
