@@ -159,10 +159,12 @@ export class Gallery {
     byId("take", HTMLButtonElement).disabled = !mayCut || !output;
     if (!production || !this.#desk.show) return;
     const { hub } = this.#desk.show;
-    const neededMs = this.#desk.onSightDelayMs(production, hub);
+    const { lineMs } = this.#pictures;
+    const neededMs = this.#desk.onSightDelayMs(production, hub) + lineMs;
+    const place = lineMs > 0 ? `${hub} and your line of ${lineMs} ms` : hub;
     setText(
       "sight",
-      `Delay ${production.delay_ms} ms. From ${hub}, cutting on the frame you see needs ${neededMs} ms.`,
+      `Delay ${production.delay_ms} ms. From ${place}, cutting on the frame you see needs ${neededMs} ms.`,
     );
     byId("sight").classList.toggle("warning", production.delay_ms < neededMs);
   }

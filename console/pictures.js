@@ -2,6 +2,7 @@
 import { Socket, STALE_AFTER_MS } from "./socket.js";
 
 /** @typedef {{frame: number, timecode: string, tiles: Map<string, VideoFrame>}} Instant */
+/** @typedef {{header: InstantHeader, files: Uint8Array<ArrayBuffer>}} Message */
 
 /** Decoding one instant may take longer than a period, so two overlap. */
 const MAX_DECODING = 2;
@@ -13,11 +14,13 @@ const MAX_READY = 2;
  * take or answer waits behind them.
  */
 export class Pictures {
+  /** What this page's line adds to the way from a picture to its take, there and back. */
+  lineMs = 0;
   /** @type {string[]} */
   #cameras = [];
   /** @type {Socket | null} */
   #socket = null;
-  /** The newest message that is not being decoded yet. @type {ArrayBuffer | null} */
+  /** The newest message that is not being decoded yet. @type {Message | null} */
   #waiting = null;
   #decoding = 0;
   /** @type {Promise<unknown>} */
@@ -44,13 +47,20 @@ export class Pictures {
       this.#socket = null;
       return;
     }
-    const ask = () => this.#socket?.send({ type: "watch", cameras: this.#cameras });
+    const ask = () => this.#socket?.send({ type: "watch", cameras: this.#cameras, paced: true });
     ask();
     this.#socket ??= new Socket("/v1/commands", this.#token, {
       open: ask,
       message: (data) => {
         if (typeof data === "string") return;
-        this.#waiting = data;
+        const bytes = new Uint8Array(data);
+        const end = bytes.indexOf("\n".charCodeAt(0)) + 1;
+        /** @type {InstantHeader} */
+        const header = JSON.parse(new TextDecoder().decode(bytes.subarray(0, end)));
+        // By these the desk fits the pictures to the line.
+        this.#socket?.send({ type: "got", frame: header.frame });
+        this.lineMs = header.line_ms ?? 0;
+        this.#waiting = { header, files: bytes.subarray(end) };
         this.#decodeWaiting();
       },
     });
@@ -75,7 +85,7 @@ export class Pictures {
     if (!message || this.#decoding === MAX_DECODING) return;
     this.#waiting = null;
     ++this.#decoding;
-    const decoding = decode(new Uint8Array(message));
+    const decoding = decode(message);
     const inOrder = this.#lastDecoding.then(() => decoding);
     this.#lastDecoding = inOrder;
     if (this.#ready.push(await inOrder) > MAX_READY) release(this.#ready.shift());
@@ -90,18 +100,16 @@ function release(instant) {
   for (const tile of instant?.tiles.values() ?? []) tile.close();
 }
 
-/** A tile that is missing or cannot be decoded is left out. @param {Uint8Array<ArrayBuffer>} message */
-async function decode(message) {
-  let end = message.indexOf("\n".charCodeAt(0)) + 1;
-  /** @type {InstantHeader} */
-  const { frame, timecode, tiles } = JSON.parse(new TextDecoder().decode(message.subarray(0, end)));
+/** A tile that is missing or cannot be decoded is left out. @param {Message} message */
+async function decode({ header: { frame, timecode, tiles }, files }) {
+  let end = 0;
   /** @type {Instant} */
   const instant = { frame, timecode, tiles: new Map() };
   await Promise.allSettled(
     tiles.map(async ({ camera, bytes }) => {
       if (bytes === 0) return;
       // Not createImageBitmap, whose Blobs each cost a trip to another of the browser's processes.
-      const decoder = new ImageDecoder({ type: "image/jpeg", data: message.subarray(end, (end += bytes)) });
+      const decoder = new ImageDecoder({ type: "image/jpeg", data: files.subarray(end, (end += bytes)) });
       instant.tiles.set(camera, (await decoder.decode().finally(() => decoder.close())).image);
     }),
   );

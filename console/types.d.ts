@@ -117,6 +117,7 @@ export type DeskEvent = { ms?: number | null; frame?: number | null; timecode?: 
 );
 
 export interface InstantHeader {
+  line_ms?: number;
   frame: number;
   timecode: string;
   tiles: { camera: string; bytes: number }[];

@@ -65,8 +65,8 @@ void Streams::dismiss(Client& client) {
                                                                           : "the token has been withdrawn");
 }
 
-void Streams::watch(Client& client, std::vector<Id> cameras) {
-  viewers_.watch(client.socket, cameras);
+void Streams::watch(Client& client, std::vector<Id> cameras, bool is_paced) {
+  viewers_.watch(client.socket, cameras, is_paced);
   client.cameras = std::move(cameras);
 }
 
@@ -109,9 +109,21 @@ void Streams::on_message(Client& client, const std::string& text) {
     const std::string type = body["type"].is_string() ? body["type"] : "";
     body.erase("id");
     body.erase("type");
+    // One that is awaited costs nothing, or a token's consoles would use up its takes.
+    if (type == "got" && body["frame"].is_number_integer() && viewers_.got(client.socket, body["frame"]))
+      return;
     const Grant& grant = context_.authorizer.admit(context_.desk_handle.now(), client.token_hash, 1);
+    if (type == "got") {
+      if (!body["frame"].is_number_integer()) reject("frame", "it must be the number of an instant");
+      return;
+    }
     const Show& show = *context_.desk_handle.show();
-    if (type == "watch") return watch(client, read_watch(show, grant, body));
+    if (type == "watch") {
+      const Json paced = body.value("paced", Json(false));
+      if (!paced.is_boolean()) reject("paced", "it must be true or false");
+      body.erase("paced");
+      return watch(client, read_watch(show, grant, body), paced);
+    }
     if (type == "meters") return listeners_.meter(client.socket, read_meters(show, grant, body));
     if (type == "listen") return listeners_.listen(client.socket, read_listen(show, grant, body));
     context_.command(client.token_hash, grant, type, body, {client.socket->arrived, client.number},

@@ -58,7 +58,7 @@ class Streams {
 
   void greet(Client& client, Following following);
   void on_message(Client& client, const std::string& text);
-  void watch(Client& client, std::vector<Id> cameras);
+  void watch(Client& client, std::vector<Id> cameras, bool is_paced = false);
   void dismiss(Client& client);
   /// Tells of a reload, if there has been one.
   void follow_show();

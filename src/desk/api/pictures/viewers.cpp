@@ -13,6 +13,26 @@ constexpr Duration kOverdueCheckPeriod = 10ms;
 /// Takes come in by the same thread, so a pass over the viewers gives way to them after this long.
 constexpr Duration kLongestPass = 1ms;
 
+/// In tens, so that viewers on one network share their messages.
+std::int64_t line_ms(const LinePacer& line) { return (line.round_trip() + 5ms) / 10ms * 10; }
+
+/// A line of JSON, and then the JPEG files that it lists, one after another.
+http::Socket::Message instant(const Snapshot& snapshot, const std::vector<Tile>& tiles,
+                              const LinePacer& line) {
+  const Show& show = *snapshot.show;
+  const FrameNumber frame = tiles.at(0).frame;
+  Json header{{"frame", frame},
+              {"timecode", timecode_of(show.rate, frame).label()},
+              {"age_ms", to_ms(snapshot.time.value() - show.rate.capture(frame))},
+              {"tiles", Json::array()}};
+  if (line.is_paced()) header["line_ms"] = line_ms(line);
+  for (const Tile& tile : tiles)
+    header["tiles"].push_back({{"camera", show.name_of(tile.camera)}, {"bytes", tile.jpeg.size()}});
+  std::string message = http::json_text(header) + '\n';
+  for (const Tile& tile : tiles) message.append(tile.jpeg.begin(), tile.jpeg.end());
+  return std::make_shared<const std::string>(std::move(message));
+}
+
 }  // namespace
 
 Viewers::Viewers(ApiContext& context, Desk& desk) : context_(context), desk_(desk), wall_(desk.show().rate) {
@@ -30,7 +50,7 @@ void Viewers::wake() {
   if (!is_woken_.exchange(true)) context_.thread.post([this] { send_ready(); });
 }
 
-void Viewers::watch(const std::shared_ptr<http::Socket>& socket, std::vector<Id> cameras) {
+void Viewers::watch(const std::shared_ptr<http::Socket>& socket, std::vector<Id> cameras, bool is_paced) {
   if (cameras.empty() && !viewers_.contains(socket)) return;
   if (cameras.size() > kMaxTilesPerViewer) {
     reject("cameras", fmt::format("a socket may watch at most {}", kMaxTilesPerViewer));
@@ -46,12 +66,22 @@ void Viewers::watch(const std::shared_ptr<http::Socket>& socket, std::vector<Id>
   if (cameras.empty()) {
     viewers_.erase(socket);
   } else {
-    viewers_[socket].cameras = std::move(cameras);
+    Viewer& viewer =
+        viewers_.try_emplace(socket, Viewer{LinePacer(context_.desk_handle.show()->rate, is_paced)})
+            .first->second;
+    viewer.cameras = std::move(cameras);
+    viewer.number = ++watches_;
+    viewer.regrading_since.reset();
   }
   context_.status->set("desk_watched_cameras", static_cast<double>(watched.size()));
   watched_ = std::move(watched);
   asked_.reset();  // A reload may have changed their flows.
   ask_for_proxies(context_.desk_handle.snapshot());
+}
+
+bool Viewers::got(const std::shared_ptr<http::Socket>& socket, FrameNumber frame) {
+  Viewer* const viewer = lookup(viewers_, socket);
+  return viewer != nullptr && viewer->line.note_got(context_.desk_handle.now(), frame);
 }
 
 void Viewers::ask_for_proxies(const Snapshot& snapshot) {
@@ -79,8 +109,10 @@ void Viewers::send_ready() {
     }
   }
   wall_.forget_old(now);
+  for (const Regrader::Job& job : regrader_.take_done()) send_regraded(snapshot, job);
 
-  std::map<std::pair<FrameNumber, std::vector<Id>>, http::Socket::Message> made;  // Most watch the same.
+  // Most watch the same.
+  std::map<std::tuple<FrameNumber, std::vector<Id>, std::int64_t>, http::Socket::Message> made;
   const MonoTime until = context_.desk_handle.now() + kLongestPass;
   const auto first = viewers_.lower_bound(std::exchange(next_viewer_, {}).lock());
   for (auto at = first; at != viewers_.end(); ++at) {
@@ -89,42 +121,56 @@ void Viewers::send_ready() {
       next_viewer_ = socket;
       return wake();
     }
-    if (socket->is_busy()) continue;  // Nothing is made for one that has not taken the last.
-    std::vector<Id> awaited = viewer.cameras;
-    const FrameNumber next = std::max(viewer.shown + 1, snapshot.show->rate.frame_at(now - Wall::kOldest));
-    for (Id& source : awaited) source = stand_in(snapshot, source, next);
-    std::vector<FrameNumber> ready;
-    while (const auto frame = wall_.next(now, awaited, viewer.shown)) ready.push_back(viewer.shown = *frame);
-    // The socket holds one picture as it sends another, so any between those would be replaced.
-    if (ready.size() > 2) ready.erase(ready.begin() + 1, ready.end() - 1);
-    for (const FrameNumber frame : ready) {
-      auto& message = made[{frame, viewer.cameras}];
-      if (!message) message = std::make_shared<const std::string>(instant(snapshot, viewer.cameras, frame));
-      socket->send_newest(message);
+    // Nothing is made for one that has not taken the last.
+    const MonoTime time = context_.desk_handle.now();
+    if (socket->is_busy() || viewer.regrading_since || !viewer.line.may_send(time)) continue;
+    for (const FrameNumber frame : take_ready(snapshot, viewer)) {
+      auto& message = made[{frame, viewer.cameras, line_ms(viewer.line)}];
+      if (!message) message = instant(snapshot, tiles_of(snapshot, viewer.cameras, frame), viewer.line);
+      if (const int grade = viewer.line.choose_grade(message->size()); grade > 0) {
+        viewer.regrading_since = time;
+        regrader_.post({viewer.number, grade, tiles_of(snapshot, viewer.cameras, frame)});
+      } else {
+        viewer.line.note_sent(time, frame, message->size());
+        socket->send_newest(message);
+      }
     }
   }
 }
 
-/// A line of JSON, and then the JPEG files that it lists, one after another.
-std::string Viewers::instant(const Snapshot& snapshot, const std::vector<Id>& cameras,
-                             FrameNumber frame) const {
-  const Show& show = *snapshot.show;
-  Json header{{"frame", frame},
-              {"timecode", timecode_of(show.rate, frame).label()},
-              {"age_ms", to_ms(snapshot.time.value() - show.rate.capture(frame))},
-              {"tiles", Json::array()}};
+void Viewers::send_regraded(const Snapshot& snapshot, const Regrader::Job& job) {
+  const auto found =
+      std::ranges::find(viewers_, job.viewer, [](const auto& each) { return each.second.number; });
+  if (found == viewers_.end()) return;
+  auto& [socket, viewer] = *found;
+  const MonoTime now = context_.desk_handle.now();
+  const http::Socket::Message message = instant(snapshot, job.tiles, viewer.line);
+  viewer.line.note_sent(now, job.tiles.at(0).frame, message->size(),
+                        now - std::exchange(viewer.regrading_since, {}).value_or(now));
+  socket->send_newest(message);
+}
+
+std::vector<FrameNumber> Viewers::take_ready(const Snapshot& snapshot, Viewer& viewer) const {
+  const ShowTime now = snapshot.time.value();
+  std::vector<Id> awaited = viewer.cameras;
+  const FrameNumber next = std::max(viewer.shown + 1, snapshot.show->rate.frame_at(now - Wall::kOldest));
+  for (Id& source : awaited) source = stand_in(snapshot, source, next);
+  std::vector<FrameNumber> ready;
+  while (const auto frame = wall_.next(now, awaited, viewer.shown)) ready.push_back(viewer.shown = *frame);
+  // The socket holds one picture as it sends another, so any between those would be replaced. A narrow line
+  // has room only for the newest.
+  if (ready.size() > 1) ready.erase(ready.begin() + (viewer.line.is_narrow() ? 0 : 1), ready.end() - 1);
+  return ready;
+}
+
+std::vector<Tile> Viewers::tiles_of(const Snapshot& snapshot, const std::vector<Id>& cameras,
+                                    FrameNumber frame) const {
+  std::vector<Tile> tiles;
   for (const Id camera : cameras) {
     const Buffer* jpeg = wall_.jpeg(stand_in(snapshot, camera, frame), frame);
-    header["tiles"].push_back(
-        {{"camera", show.name_of(camera)}, {"bytes", jpeg == nullptr ? 0 : jpeg->size()}});
+    tiles.push_back({camera, frame, jpeg != nullptr ? *jpeg : Buffer()});
   }
-  std::string message = http::json_text(header) + '\n';
-  for (const Id camera : cameras) {
-    if (const Buffer* jpeg = wall_.jpeg(stand_in(snapshot, camera, frame), frame)) {
-      message.append(reinterpret_cast<const char*>(jpeg->data()), jpeg->size());
-    }
-  }
-  return message;
+  return tiles;
 }
 
 }  // namespace framelock
