@@ -6,6 +6,7 @@ import { isStopped, troubleOf } from "./air.js";
 import { AsRun } from "./as-run.js";
 import { byId, make, styled } from "./dom.js";
 import { HAND_OFF_METRICS, showHandOffs } from "./hand-offs.js";
+import { RECORDER_METRICS, showRecorders } from "./recorders.js";
 import { Incidents } from "./incidents.js";
 import { Paths } from "./paths.js";
 import { fillTable } from "./tables.js";
@@ -72,7 +73,7 @@ export class Engineer {
     this.#incidents.update();
     /** @type {Status | null} */
     const status = await this.#desk
-      .get(`/v1/status?metric=${[...METRICS, ...HAND_OFF_METRICS].join("&metric=")}`)
+      .get(`/v1/status?metric=${[...METRICS, ...HAND_OFF_METRICS, ...RECORDER_METRICS].join("&metric=")}`)
       .then((response) => response.json())
       .catch(() => null);
     this.#isAsking = false;
@@ -85,6 +86,7 @@ export class Engineer {
     const lacks = findLacks(status, this.#desk.shownOutputs);
     this.#paths.show(status);
     showHandOffs(status);
+    showRecorders(status);
     fillTable("alarms", ["Alarm", "Subject", "Cause", "Raised by"], listAlarms(status));
     fillTable("version", ["Version", "Applied by", "At, UTC", "Nodes"], [describeVersion(status)]);
     fillTable(

@@ -18,25 +18,34 @@ export const HAND_OFF_METRICS = [
   ...Object.values(COUNTS),
 ];
 
-/** @param {Status} status */
-export function showHandOffs({ nodes, alarms }) {
-  const rows = nodes.flatMap(({ name: node, metrics }) =>
+/** @param {Status} status @param {string} kind */
+export function sidecarsOf({ nodes, alarms }, kind) {
+  return nodes.flatMap(({ name: node, metrics }) =>
     metrics
-      .filter(({ name, labels }) => name === "sidecar_up" && labels.kind === "hand_off")
-      .map(({ labels: { sidecar }, value: isUp }) => {
-        const valueOf = (/** @type {string} */ wanted) =>
-          metrics.find(({ name, labels }) => name === wanted && labels.sidecar === sidecar)?.value;
-        const hasTaker = valueOf("hand_off_has_taker");
-        const alarm = alarms.find(({ subject }) => subject === sidecar);
-        const trouble = !isUp ? "not running" : !hasTaker ? "no taker" : alarm?.kind;
-        return [
-          sidecar,
-          node,
-          styled(trouble ? "bad" : "good", trouble ?? "sending"),
-          hasTaker ? `${(1000 * (valueOf("hand_off_round_trip_seconds") ?? 0)).toFixed(0)} ms` : "",
-          ...Object.values(COUNTS).map((name) => String(valueOf(name) ?? "")),
-        ];
-      }),
+      .filter(({ name, labels }) => name === "sidecar_up" && labels.kind === kind)
+      .map(({ labels: { sidecar }, value }) => ({
+        name: sidecar,
+        node,
+        isUp: Boolean(value),
+        alarm: alarms.find(({ subject }) => subject === sidecar),
+        valueOf: (/** @type {string} */ wanted) =>
+          metrics.find(({ name, labels }) => name === wanted && labels.sidecar === sidecar)?.value,
+      })),
   );
+}
+
+/** @param {Status} status */
+export function showHandOffs(status) {
+  const rows = sidecarsOf(status, "hand_off").map(({ name, node, isUp, alarm, valueOf }) => {
+    const hasTaker = valueOf("hand_off_has_taker");
+    const trouble = !isUp ? "not running" : !hasTaker ? "no taker" : alarm?.kind;
+    return [
+      name,
+      node,
+      styled(trouble ? "bad" : "good", trouble ?? "sending"),
+      hasTaker ? `${(1000 * (valueOf("hand_off_round_trip_seconds") ?? 0)).toFixed(0)} ms` : "",
+      ...Object.values(COUNTS).map((metric) => String(valueOf(metric) ?? "")),
+    ];
+  });
   fillTable("hand-offs", ["Hand-off", "Receiver", "State", "Round trip", ...Object.keys(COUNTS)], rows);
 }

@@ -11,12 +11,12 @@
 #include "plan/needs.h"
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
-#include "show/sources.h"
 #include "schedule/sound_levels.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "show/sources.h"
 #include "show/version.h"
 
 namespace framelock {

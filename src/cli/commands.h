@@ -32,6 +32,7 @@ void order_start(const DeskClient& desk, const std::string& production, bool as_
 void add_nodes(CLI::App& app);
 void add_hand_off(CLI::App& app);
 void add_srt_in(CLI::App& app);
+void add_record(CLI::App& app);
 
 // Operating.
 void add_take(CLI::App& app);

@@ -4,7 +4,7 @@
 #include "cli/signals.h"
 #include "hand_off/courier.h"
 #include "hand_off/intake.h"
-#include "show/setting.h"
+#include "hand_off/sdp_file.h"
 #include "sidecar/process.h"
 
 namespace framelock {
@@ -58,21 +58,18 @@ class HandOffProcess {
   }
 
  private:
-  hand_off::Streams read_sdp() const { return hand_off::read_streams(read_text_file(options_.sdp), listen_); }
-
   /// False once it has been told to stop.
   bool send_until_changed() {
-    const hand_off::Streams streams = read_sdp();
+    hand_off::SdpFile sdp(options_.sdp, listen_);
+    const hand_off::Streams& streams = sdp.streams();
     hand_off::Courier courier(streams, order_of(options_, streams));
     const hand_off::Intake intake(streams, listen_, std::bind_front(&hand_off::Courier::post, &courier));
-    for (std::filesystem::file_time_type read_at;;) {
-      std::error_code is_gone;
-      const auto written = std::filesystem::last_write_time(options_.sdp, is_gone);
-      if (!is_gone && std::exchange(read_at, written) != written && read_sdp() != streams) return true;
+    while (!sdp.has_changed()) {
       hand_off::Readings readings = courier.readings();
       readings.patched_frames = intake.patched_frames();
       if (!rest(readings)) return false;
     }
+    return true;
   }
 
   /// Likewise.

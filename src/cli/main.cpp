@@ -43,6 +43,7 @@ int run(int argc, char** argv) {
   add_nodes(app);
   add_hand_off(app);
   add_srt_in(app);
+  add_record(app);
 
   // Operating.
   add_take(app);

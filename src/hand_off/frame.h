@@ -23,8 +23,9 @@ using Picture = std::vector<Buffer>;
 struct Frame {
   Ticks time = 0;
   std::vector<std::shared_ptr<const Picture>> layers;
-  Ticks sound_time = 0;        ///< Of the first sample, which follows the last of the frame before.
-  std::vector<Buffer> sounds;  ///< By level, laid out as in RTP.
+  Ticks sound_time = 0;         ///< Of the first sample, which follows the last of the frame before.
+  std::vector<Buffer> sounds;   ///< By level, laid out as in RTP.
+  std::uint32_t timestamp = 0;  ///< Its pictures' in RTP, to within a tick.
 };
 
 }  // namespace framelock::hand_off

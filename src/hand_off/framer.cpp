@@ -88,6 +88,7 @@ void Framer::take_field(std::size_t layer, const rtp::Frame& field) {
   if (field.state != rtp::Frame::State::kWhole || payload.unpack(format, field.payloads, picture.back()))
     return;
   Ticks time = time_of(lane, field.arrival, static_cast<std::uint32_t>(field.timestamp * kTicksPerVideoTick));
+  timestamp_of_zero_ = static_cast<std::uint32_t>(field.timestamp - time / kTicksPerVideoTick);
   if (format.interlaced) {
     if (!payload.is_second_field(field.payloads.front())) {
       lane.first_field = std::move(picture.back());
@@ -140,7 +141,9 @@ void Framer::hand_on(Ticks time) {
   const auto sample_at = [&](Ticks at) { return (at - sample_phase_) / kTicksPerSample; };
   if (std::abs(next_sample_ * kTicksPerSample - time) >= period_) next_sample_ = sample_at(time);
   const std::int64_t first_sample = std::exchange(next_sample_, sample_at(time + period_));
-  Frame frame{.time = time, .sound_time = first_sample * kTicksPerSample + sample_phase_};
+  Frame frame{.time = time,
+              .sound_time = first_sample * kTicksPerSample + sample_phase_,
+              .timestamp = static_cast<std::uint32_t>(timestamp_of_zero_ + time / kTicksPerVideoTick)};
   bool is_whole = true;
   bool has_begun = true;
   for (Lane& lane : lanes_) {

@@ -61,7 +61,8 @@ class Framer {
   std::optional<std::pair<MonoTime, Ticks>> last_arrival_;
   std::optional<Ticks> next_;
   std::int64_t next_sample_ = 0;
-  Ticks sample_phase_ = 0;  ///< The time of sample 0.
+  Ticks sample_phase_ = 0;               ///< The time of sample 0.
+  std::uint32_t timestamp_of_zero_ = 0;  ///< Of pictures.
   bool has_handed_on_ = false;
   std::uint64_t patched_frames_ = 0;
 };

@@ -16,6 +16,24 @@ enum class Tag : std::uint32_t {
   kSegment = 0x18538067,
   kInfo = 0x1549a966,
   kTimestampScale = 0x2ad7b1,
+  kDuration = 0x4489,
+  kSeekHead = 0x114d9b74,
+  kSeek = 0x4dbb,
+  kSeekId = 0x53ab,
+  kSeekPosition = 0x53ac,
+  kVoid = 0xec,
+  kTags = 0x1254c367,
+  kTag = 0x7373,
+  kTargets = 0x63c0,
+  kSimpleTag = 0x67c8,
+  kTagName = 0x45a3,
+  kTagString = 0x4487,
+  kCues = 0x1c53bb6b,
+  kCuePoint = 0xbb,
+  kCueTime = 0xb3,
+  kCueTrackPositions = 0xb7,
+  kCueTrack = 0xf7,
+  kCueClusterPosition = 0xf1,
   kTracks = 0x1654ae6b,
   kTrackEntry = 0xae,
   kTrackNumber = 0xd7,
@@ -38,6 +56,11 @@ using enum Tag;
 
 /// A length of eight bytes has this mark, and one whose other bits are all set is unknown.
 constexpr std::uint64_t kLongLength = std::uint64_t{1} << 56;
+
+/// Where the segment's content begins, from which Matroska counts places.
+constexpr std::uint64_t kSegmentStart = 42;
+
+std::int64_t microseconds(Ticks time) { return time * 1000 / (kTicksPerSecond / 1000); }
 
 /// Returns where the element's content begins. Its length is unknown so far.
 std::size_t open(Buffer& out, Tag tag) {
@@ -95,7 +118,7 @@ void add_sound_track(Buffer& out, SoundFormat format) {
 void add_block(Buffer& out, int track, Ticks time, const auto& add_content) {
   constexpr std::uint8_t kKeyFrame = 0x80;
   add(out, kCluster, [&] {
-    add_number(out, kTimestamp, time * 1000 / (kTicksPerSecond / 1000));
+    add_number(out, kTimestamp, microseconds(time));
     add(out, kSimpleBlock, [&] {
       out.insert(out.end(), {static_cast<std::uint8_t>(0x80 | track), 0, 0, kKeyFrame});
       add_content();
@@ -103,13 +126,60 @@ void add_block(Buffer& out, int track, Ticks time, const auto& add_content) {
   });
 }
 
+void add_tags(Buffer& out, const MatroskaFile& file) {
+  add(out, kTag, [&] {
+    add(out, kTargets, [] {});
+    for (const auto& tag : file.tags) {
+      add(out, kSimpleTag, [&] {
+        add_text(out, kTagName, tag.first);
+        add_text(out, kTagString, tag.second);
+      });
+    }
+  });
+}
+
+/// Until there is an index, it only keeps the room.
+void add_way_to_index(Buffer& out, const MatroskaFile& file) {
+  constexpr std::size_t kBytesOfEmptyVoid = 9;
+  Buffer way;
+  add(way, kSeekHead, [&] {
+    add(way, kSeek, [&] {
+      add(way, kSeekId, [&] { rtp::append_number<4>(way, static_cast<std::uint32_t>(kCues)); });
+      add_number(way, kSeekPosition, file.index_at - kSegmentStart);
+    });
+  });
+  file.index_at != 0 ? append(out, way)
+                     : add_text(out, kVoid, std::string(way.size() - kBytesOfEmptyVoid, '\0'));
+}
+
 }  // namespace
 
-Buffer matroska_header(const Streams& streams) {
+Buffer matroska_index(const MatroskaFile& file) {
+  Buffer out;
+  add(out, kCues, [&] {
+    for (const auto& entry : file.index) {
+      add(out, kCuePoint, [&] {
+        add_number(out, kCueTime, microseconds(entry.first));
+        add(out, kCueTrackPositions, [&] {
+          add_number(out, kCueTrack, 1);
+          add_number(out, kCueClusterPosition, entry.second - kSegmentStart);
+        });
+      });
+    }
+  });
+  return out;
+}
+
+Buffer matroska_header(const Streams& streams, const MatroskaFile* file) {
   Buffer out;
   add(out, kEbml, [&] { add_text(out, kDocType, "matroska"); });
   open(out, kSegment);
-  add(out, kInfo, [&] { add_number(out, kTimestampScale, 1us / 1ns); });
+  add(out, kInfo, [&] {
+    add_number(out, kTimestampScale, 1us / 1ns);
+    if (file != nullptr)
+      add_number(out, kDuration,
+                 std::bit_cast<std::uint64_t>(static_cast<double>(microseconds(file->duration))));
+  });
   int track = 0;
   const auto add_track = [&](const auto& add_rest) {
     add(out, kTrackEntry, [&] {
@@ -122,6 +192,10 @@ Buffer matroska_header(const Streams& streams) {
       add_track([&] { add_picture_track(out, layer.format, streams.rate); });
     for (const Streams::Sound& sound : streams.sounds) add_track([&] { add_sound_track(out, sound.format); });
   });
+  if (file != nullptr) {
+    add(out, kTags, [&] { add_tags(out, *file); });
+    add_way_to_index(out, *file);
+  }
   return out;
 }
 

@@ -21,7 +21,8 @@ bool has_moved(const Buffer& before, const Buffer& luma) {
   constexpr std::size_t kSamplesForEachThatMoves = 2000;
   if (before.size() != luma.size()) return true;
   std::size_t moved = 0;
-  for (std::size_t at = 0; at < luma.size(); ++at) moved += std::abs(before[at] - luma[at]) > kMostNoise ? 1 : 0;
+  for (std::size_t at = 0; at < luma.size(); ++at)
+    moved += std::abs(before[at] - luma[at]) > kMostNoise ? 1 : 0;
   return moved * kSamplesForEachThatMoves >= luma.size();
 }
 

@@ -28,7 +28,8 @@ void raise_alarm(Status& status, const std::string& name, ContentFault fault, co
 }  // namespace
 
 struct ContentMonitor::Watched {
-  Watched(Rate rate, ContentWatch watch, RtpFormat format) : watch(watch), format(format), judge(rate, watch) {}
+  Watched(Rate rate, ContentWatch watch, RtpFormat format)
+      : watch(watch), format(format), judge(rate, watch) {}
 
   void find(MonoTime now, ContentFault found) {
     fault = found;
@@ -57,7 +58,8 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
 
   void post(std::shared_ptr<Watched> camera, const rtp::Picture& picture) {
     ++camera->waiting;
-    jobs_.post({std::move(camera), picture.frame, {picture.bytes.begin(), picture.bytes.end()}, picture.packets});
+    jobs_.post(
+        {std::move(camera), picture.frame, {picture.bytes.begin(), picture.bytes.end()}, picture.packets});
     loop().wake();
   }
 
@@ -95,9 +97,9 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
       Watched& camera = *job.camera;
       if (!camera.shrinker) camera.shrinker = make_shrinker(std::get<VideoFormat>(camera.format));
       if (camera.shrinker) {
-        camera.shrinker->shrink({job.frame, job.bytes, job.packets}, [&](FrameNumber frame, const Tile& tile) {
-          camera.find(now, camera.judge.see(frame, tile));
-        });
+        camera.shrinker->shrink(
+            {job.frame, job.bytes, job.packets},
+            [&](FrameNumber frame, const Tile& tile) { camera.find(now, camera.judge.see(frame, tile)); });
       } else {
         // The boxes may hold a timecode.
         const Bytes codestream = Bytes(job.bytes).subspan(rtp::jpeg_xs::box_bytes(job.bytes));
@@ -118,7 +120,10 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
 };
 
 ContentMonitor::ContentMonitor(const rtp::Setup& setup, const Intake& intake)
-    : Service(setup, [](const Show& show, Id node) { return std::vector<Load>{{show.nodes.at(node).venue(), 1}}; }),
+    : Service(setup,
+              [](const Show& show, Id node) {
+                return std::vector<Load>{{show.nodes.at(node).venue(), 1}};
+              }),
       intake_(intake),
       clock_(setup.clock) {
   start<Looker>("content", rtp::Priority::kBackground, 1, setup, watched_);
@@ -137,10 +142,10 @@ void ContentMonitor::look_at(const Camera& camera, const rtp::Picture& picture) 
   if (!watched || watched->format != (source.proxy ? *source.proxy : source.picture).format) return;
   const MonoTime now = clock_.now();
   // A lost one is looked at as often as can be, so that it is soon back.
-  const bool is_due = std::get<VideoFormat>(watched->format).encoding == Encoding::kH264
-                          ? watched->waiting < kMostWaitingH264
-                          : watched->waiting == 0 &&
-                                (now >= watched->posted_at.load() + kLookEvery || watched->is_lost(now));
+  const bool is_due =
+      std::get<VideoFormat>(watched->format).encoding == Encoding::kH264
+          ? watched->waiting < kMostWaitingH264
+          : watched->waiting == 0 && (now >= watched->posted_at.load() + kLookEvery || watched->is_lost(now));
   if (!is_due) return;
   watched->posted_at = now;
   static_cast<Looker*>(thread_for(camera.venue))->post(watched, picture);
@@ -162,11 +167,12 @@ bool ContentMonitor::passes(Id source) const {
 void drop_alarms_of_idle_sources(Status& status) {
   std::set<std::string> idle;
   for (const Metric& metric : status.metrics) {
-    if (metric.name == "source_idle") idle.insert({metric.labels.at("camera"), metric.labels.at("camera") + "/data"});
+    if (metric.name == "source_idle")
+      idle.insert({metric.labels.at("camera"), metric.labels.at("camera") + "/data"});
   }
   std::erase_if(status.alarms, [&](const Alarm& alarm) {
-    return idle.contains(alarm.subject) &&
-           (alarm.kind == "rtp_no_signal" || alarm.kind == "srt_no_call" || alarm.kind.starts_with("source_"));
+    return idle.contains(alarm.subject) && (alarm.kind == "rtp_no_signal" || alarm.kind == "srt_no_call" ||
+                                            alarm.kind.starts_with("source_"));
   });
 }
 

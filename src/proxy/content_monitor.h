@@ -5,8 +5,8 @@
 
 namespace framelock::proxy {
 
-/// Pictures are looked at on a thread of its own, at a lower priority than the program's. If that falls behind,
-/// all of them pass.
+/// Pictures are looked at on a thread of its own, at a lower priority than the program's. If that falls
+/// behind, all of them pass.
 class ContentMonitor final : public rtp::Service, public rtp::Inspector {
  public:
   ContentMonitor(const rtp::Setup& setup, const Intake& intake);

@@ -41,11 +41,13 @@ int Diagnosis::examine(MonoTime now, const Frame& frame) {
     meter_.add(frame.arrival, frame.timestamp,
                previous_ && previous_->is_whole && previous_->packets.end == frame.packets.first);
     if (const auto found = meter_.other_rate()) {
-      const bool is_half = !is_half_rate_ && !format_.interlaced && std::abs(2 * *found / rate_.per_second() - 1) < 0.01;
-      findings_.note(now, Cause::kRate,
-                     fmt::format("sends {:.4g} frames a second, but {} {:.4g}{}", *found,
-                                 is_half_rate_ ? "`half_rate` calls for" : "the show runs at", rate_.per_second(),
-                                 is_half ? ": if that is meant, set half_rate = true" : ""));
+      const bool is_half =
+          !is_half_rate_ && !format_.interlaced && std::abs(2 * *found / rate_.per_second() - 1) < 0.01;
+      findings_.note(
+          now, Cause::kRate,
+          fmt::format("sends {:.4g} frames a second, but {} {:.4g}{}", *found,
+                      is_half_rate_ ? "`half_rate` calls for" : "the show runs at", rate_.per_second(),
+                      is_half ? ": if that is meant, set half_rate = true" : ""));
     }
   }
   add_to_sample(now, frame);

@@ -13,7 +13,12 @@ class Diagnosis {
  public:
   /// A proxy stream may have any rate, so it is not `paced`.
   Diagnosis(const VideoFormat& format, Rate rate, bool paced, Findings& findings, bool is_half_rate = false)
-      : format_(format), rate_(rate), paced_(paced), is_half_rate_(is_half_rate), meter_(rate), findings_(findings) {}
+      : format_(format),
+        rate_(rate),
+        paced_(paced),
+        is_half_rate_(is_half_rate),
+        meter_(rate),
+        findings_(findings) {}
 
   /// For every frame, whole or not. Returns how many frames were lost before it without a trace.
   int examine(MonoTime now, const Frame& frame);

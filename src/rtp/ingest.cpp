@@ -27,7 +27,7 @@ class Reader final : public ServiceLoop {
         timebase_(timebase),
         tap_(std::move(tap)),
         holders_(std::move(holders)),
- inspector_(inspector) {}
+        inspector_(inspector) {}
 
  private:
   using Use = Input::Use;
@@ -198,7 +198,8 @@ class Reader final : public ServiceLoop {
     }
     if (Stream* const data = lookup(streams_, Key(id, Use::kData)); data != nullptr && use == Use::kPicture)
       data->input->note_picture(picture.timestamp - picture_lead(id));
-    if (use == Use::kData || (use == Use::kPicture && passes(id))) intake_.deliver(flow_of(key), picture.frame, picture.bytes);
+    if (use == Use::kData || (use == Use::kPicture && passes(id)))
+      intake_.deliver(flow_of(key), picture.frame, picture.bytes);
     const Camera& camera = show().cameras.at(id);
     if (use == Use::kProxy || (use == Use::kPicture && !std::get<RtpSource>(camera.source).proxy)) {
       tap_(camera, picture);

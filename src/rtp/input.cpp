@@ -45,7 +45,8 @@ void Input::change(std::string camera, RtpInput setting) {
     if (setting_.second_leg) merger_.emplace(setting_.sender, setting_.second_leg->sender, is_video());
   }
   if (setting_.connected_at != old.connected_at) lock_.reopen();
-  const bool reads_anew = old.format != setting_.format || old.timing != setting_.timing || old.is_half_rate != setting_.is_half_rate ||
+  const bool reads_anew = old.format != setting_.format || old.timing != setting_.timing ||
+                          old.is_half_rate != setting_.is_half_rate ||
                           old.ntp_extension != setting_.ntp_extension ||
                           old.media_clock_offset != setting_.media_clock_offset;
   std::erase_if(feeds_, [&](const auto& entry) { return reads_anew || !lock_.remembers(entry.first); });
@@ -170,7 +171,8 @@ Feed& Input::feed_of(const Sender& sender) {
 std::unique_ptr<Feed> Input::new_feed(Feed::Setup setup) const {
   const int ntp = setting_.ntp_extension;
   if (const auto* video = std::get_if<VideoFormat>(&setting_.format))
-    return std::make_unique<VideoFeed>(std::move(setup), *video, ntp, use_ == Use::kPicture, setting_.is_half_rate);
+    return std::make_unique<VideoFeed>(std::move(setup), *video, ntp, use_ == Use::kPicture,
+                                       setting_.is_half_rate);
   if (const auto* sound = std::get_if<SoundFormat>(&setting_.format))
     return std::make_unique<SoundFeed>(std::move(setup), *sound, setting_.timing, ntp);
   return std::make_unique<DataFeed>(std::move(setup), std::get<AncillaryFormat>(setting_.format), ntp);

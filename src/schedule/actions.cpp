@@ -31,7 +31,8 @@ struct Step {
     const Reason reason = std::visit(*this, command.action);
     if (reason != Reason::kNone || command.replaces) return reason;
     for (const Id id : in_order) {
-      if (OutputState* output = lookup(state.outputs, id)) note_as_last(*output);  // A follower may have gone.
+      if (OutputState* output = lookup(state.outputs, id))
+        note_as_last(*output);  // A follower may have gone.
     }
     return reason;
   }

@@ -33,7 +33,7 @@ struct Draft {
   Pins pins;
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
-  ContentWatch watch;  ///< That of [video].
+  ContentWatch watch;      ///< That of [video].
   bool is_on_air_by_default = true;
   std::set<std::string> source_specific_groups;  ///< As they were claimed.
   std::vector<std::pair<SentStream, Setting>> sent_streams;

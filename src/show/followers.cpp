@@ -19,7 +19,8 @@ void read_followers(Show& show, const Production& production, const std::vector<
     const auto entry = std::ranges::find_if(outputs, [&](const NamedEntry& other) {
       return other.name == name.text() || other.name == production.name + "/" + name.text();
     });
-    if (entry == outputs.end()) name.fail(fmt::format(R"({} has no output "{}")", production.name, name.text()));
+    if (entry == outputs.end())
+      name.fail(fmt::format(R"({} has no output "{}")", production.name, name.text()));
     if (entry->table["follows"]) name.fail(entry->name + " follows an output itself");
     Output& leader = show.outputs.at(production.outputs.at(entry - outputs.begin()));
     Output& follower = show.outputs.at(production.outputs.at(place));

@@ -7,6 +7,7 @@ namespace framelock {
 namespace {
 
 constexpr std::size_t kMaxHandOffs = 16;
+constexpr int kLastFirstPort = UINT16_MAX - 2 * 2 * static_cast<int>(kMaxLevels);
 constexpr Address kLoopback{{127, 0, 0, 1}};
 
 const NodeConfig& read_receiver(const Show& show, const Setting& name, const Output& output) {
@@ -41,13 +42,14 @@ std::vector<RtpOutput> streams_of(const Output& output, const Delivery& delivery
   return streams;
 }
 
-/// Each layer and level of each twin goes to an even port of its own, from the hand-off's first on.
-void add_streams(Draft& draft, const Setting& table, const HandOff& hand_off, Output& output) {
-  const std::vector<RtpOutput> streams = streams_of(output, *output.delivery_to(hand_off.receiver), table);
-  Address to = hand_off.listen;
-  for (const Id sender : draft.show.nodes.at(hand_off.receiver).with_twin()) {
+/// Each layer and level of each twin goes to an even port of its own, from the first of a HandOff or a
+/// RecorderConfig on. Returns the next that is free.
+int add_streams(Draft& draft, const Setting& table, const auto& sidecar, Output& output) {
+  const std::vector<RtpOutput> streams = streams_of(output, *output.delivery_to(sidecar.receiver), table);
+  Address to = sidecar.listen;
+  for (const Id sender : draft.show.nodes.at(sidecar.receiver).with_twin()) {
     for (RtpOutput stream : streams) {
-      stream.sdp = hand_off.sdp;
+      stream.sdp = sidecar.sdp;
       stream.number = RtpOutput::kOfHandOff;
       for (std::size_t layer = 0; layer < stream.layers.size(); ++layer) {
         stream.layers[layer] = std::exchange(to, to.plus(2));
@@ -57,10 +59,22 @@ void add_streams(Draft& draft, const Setting& table, const HandOff& hand_off, Ou
       std::ranges::find(output.deliveries, sender, &Delivery::receiver)->rtp.push_back(std::move(stream));
     }
   }
+  return to.port;
+}
+
+int read_port(const Setting& port) {
+  const int first = port.count(1024, kLastFirstPort);
+  if (first % 2 != 0) port.fail("must be even, since RTCP goes to the next port up");
+  return first;
+}
+
+Address address_at(const NodeConfig& receiver, int port) {
+  Address address = receiver.has_twin() ? receiver.paths[kLan].address : kLoopback;
+  address.port = static_cast<std::uint16_t>(port);
+  return address;
 }
 
 HandOff read_hand_off(Draft& draft, const Setting& table, const Output& output) {
-  constexpr int kMostPorts = 2 * 2 * kMaxLevels;
   const std::string name = table["name"].name();
   const NodeConfig& receiver = read_receiver(draft.show, table["receiver"], output);
   const bool is_jpeg_xs = output.format.value().encoding == Encoding::kJpegXs;
@@ -70,7 +84,7 @@ HandOff read_hand_off(Draft& draft, const Setting& table, const Output& output) 
       .url = read_srt_url(table["url"]),
       .is_untouched = table["video"].choice<bool>({{"jpeg-xs", true}, {"h264", false}}, is_jpeg_xs),
       .mbps = table["mbps"].number(0.1, 1000, 12),
-      .listen = receiver.has_twin() ? receiver.paths[kLan].address : kLoopback,
+      .listen = address_at(receiver, read_port(table["port"])),
       .sdp = table.left_out().path(fmt::format("sdp/hand-offs/{}/{}.sdp", output.first_name, name))};
   draft.claim(hand_off.name, table["name"]);
   if (table["passphrase_file"]) hand_off.passphrase_file = table["passphrase_file"].path();
@@ -82,12 +96,38 @@ HandOff read_hand_off(Draft& draft, const Setting& table, const Output& output) 
   const auto is_pcm = [](const SoundLevel& level) { return level.format.is_pcm(); };
   if (!hand_off.is_untouched && !std::ranges::all_of(output.sound, is_pcm))
     table["video"].fail(fmt::format("{} has AM824 sound, which can go only with jpeg-xs", output.name));
-  hand_off.listen.port = static_cast<std::uint16_t>(table["port"].count(1024, UINT16_MAX - kMostPorts));
-  if (hand_off.listen.port % 2 != 0) table["port"].fail("must be even, since RTCP goes to the next port up");
   return hand_off;
 }
 
 }  // namespace
+
+void read_recorders(Draft& draft) {
+  std::set<std::pair<Id, std::filesystem::path>> folders;
+  for (const auto& [table, sources] : draft.recorders) {
+    int port = read_port(table["port"]);
+    for (const auto& [id, source] : sources) {
+      Output& output = draft.show.outputs.at(id);
+      const NodeConfig& receiver = read_receiver(draft.show, table["receiver"], output);
+      if (port > kLastFirstPort) table["port"].fail("leaves too few ports for its sources");
+      const std::string name =
+          output.recorders.empty() ? "record" : fmt::format("record{}", output.recorders.size() + 1);
+      const RecorderConfig recorder{
+          .name = output.name + "/" + name,
+          .source = source,
+          .folder = table["folder"].path() / source,
+          .file_length = table["file_minutes"].count(1, 1440, 10) * 1min,
+          .keep_free_gb = table["keep_free_gb"].number(0, 1e6, 5),
+          .receiver = receiver.id,
+          .listen = address_at(receiver, port),
+          .sdp = table.left_out().path(fmt::format("sdp/recorders/{}/{}.sdp", output.first_name, name))};
+      draft.claim(recorder.name, table["sources"]);
+      if (!folders.emplace(receiver.id, recorder.folder).second)
+        table["sources"].fail(source + " would be recorded twice into one folder");
+      port = add_streams(draft, table, recorder, output);
+      output.recorders.push_back(recorder);
+    }
+  }
+}
 
 void read_hand_offs(Draft& draft) {
   for (const auto& [id, table] : draft.hand_offs) {

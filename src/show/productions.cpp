@@ -239,6 +239,62 @@ Placed place_production(Draft& draft, const Setting& table, RouterPlacement& pla
   return placed;
 }
 
+/// An output that always shows that camera, with its sound.
+Output& iso_of(Draft& draft, const Setting& name, Production& production, Survive survive) {
+  Show& show = draft.show;
+  const Camera& camera = show.cameras.at(read_usable_camera(show, production, name));
+  // It stays the same output if the camera is renamed.
+  const std::string first_name =
+      fmt::format("{}/iso-{:08x}", production.name, static_cast<std::uint32_t>(camera.id));
+  if (Output* made = lookup(show.outputs, id_of(first_name)); made != nullptr && made->is_iso) return *made;
+  std::string own_name = "iso-" + camera.name;
+  std::ranges::replace(own_name, '/', '-');
+  Output output{.id = draft.claim(production.name + "/" + own_name, first_name, name),
+                .name = production.name + "/" + own_name,
+                .production = production.id,
+                .initial = {camera.id},
+                .replicas = choose_replicas(survive, production, first_name),
+                .format = format_of(camera),
+                .first_name = first_name,
+                .is_iso = true};
+  if (const Sound* sound = lookup(show.sounds, camera.sound))
+    output.sound.push_back({.format = sound->format});
+  read_output_sound(draft, name.left_out(), name.left_out(), production.venues, output);
+  production.outputs.push_back(output.id);
+  return show.outputs.emplace(production.outputs.back(), std::move(output)).first->second;
+}
+
+/// Finds the output for each source of a [[production.record]]. The rest of it is read later.
+void read_recorded(Draft& draft, const Setting& table, const Setting& shared, Production& production,
+                   const Placed& placed) {
+  Show& show = draft.show;
+  std::vector<std::pair<Id, std::string>> sources;
+  for (const Setting& name : table["sources"].list()) {
+    const bool is_full = name.text().find('/') != std::string::npos;
+    const std::string source = is_full ? name.text() : production.name + "/" + name.text();
+    const Output* output = lookup_named(show.outputs, source);
+    if (output == nullptr || output->production != production.id) {
+      if (lookup_named(show.cameras, name.text()) == nullptr)
+        name.fail(fmt::format(R"("{}" is not an output of {}, or a camera)", name.text(), production.name));
+      Output& iso = iso_of(draft, name, production, placed.survive);
+      for (const Id receiver : table["receiver"]
+                                   ? read_deliver(draft, table["receiver"], show.sites.at(production.hub))
+                                   : placed.receivers) {
+        if (iso.delivery_to(receiver) == nullptr)
+          iso.deliveries.push_back(read_delivery(show, shared["window_ms"], iso, receiver));
+      }
+      output = &iso;
+    }
+    if (!output->format) name.fail(source + " has no `format`, and a test signal cannot be recorded");
+    sources.emplace_back(output->id, source);
+  }
+  if (sources.empty()) table["sources"].fail("must name an output or a camera");
+  if (std::ssize(production.outputs) > kMaxProductionOutputs)
+    table["sources"].fail(
+        fmt::format("each camera takes an output, and a production may have {}", kMaxProductionOutputs));
+  draft.recorders.emplace_back(table, std::move(sources));
+}
+
 void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
   Show& show = draft.show;
   Production& production = show.productions.at(placed.production);
@@ -262,6 +318,8 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
     show.outputs.emplace(production.outputs.back(), std::move(output));
   }
   read_followers(show, production, entries);
+  for (const Setting& record : table["record"].list())
+    read_recorded(draft, record, table, production, placed);
   if (production.outputs.empty()) table["outputs"].fail(fmt::format("{} needs at least one output", name));
   if (std::ssize(show.outputs) > kMaxOutputs)
     table["outputs"].fail(fmt::format("a show may have at most {} outputs", kMaxOutputs));

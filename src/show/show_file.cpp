@@ -36,6 +36,7 @@ Show parse_pinned_show(std::string_view text, const std::filesystem::path& origi
   read_endpoints(draft);
   read_dscp(draft.show, file["network"]);
   read_hand_offs(draft);
+  read_recorders(draft);
   check_sent_streams(draft);
   file.reject_unknown_keys();
   draft.show.digest = digest_of(draft.show);

@@ -193,7 +193,8 @@ void read_output_sound(Draft& draft, const Setting& table, const Setting& produc
     sound.fail(fmt::format("an output may have at most {} sound levels", kMaxSoundLevels));
   const std::vector<Setting> tables = sound.list();
   for (const Setting& each : tables) output.sound.push_back(read_level(draft, each, venues, output));
-  if (!sound && draft.sound_channels > 0) output.sound.push_back({.format = test_format(draft)});
+  if (!sound && !output.is_iso && draft.sound_channels > 0)
+    output.sound.push_back({.format = test_format(draft)});
   for (std::size_t index = 0; index < output.sound.size(); ++index) {
     SoundLevel& level = output.sound[index];
     const std::string part = fmt::format("/sound{}", index + 1);

@@ -62,13 +62,16 @@ std::optional<Id> sound_named(const Show& show, std::string_view name) {
 bool can_show_still(const Show& show, const Output& output, Id still) {
   const Still* const found = lookup(show.stills, still);
   const auto tells_its_format = [&](const auto& other) {
-    return other.second.format == output.format && std::ranges::count(other.second.fallback.sources, still) > 0;
+    return other.second.format == output.format &&
+           std::ranges::count(other.second.fallback.sources, still) > 0;
   };
   return found != nullptr && (!found->is_codestream() || std::ranges::any_of(show.outputs, tells_its_format));
 }
 
 Mistake check_sources(const Show& show, const Production& production, const Output& output,
                       const Sources& sources) {
+  if (output.is_iso && !named_sources(sources).empty() && named_sources(sources) != output.initial)
+    return fmt::format("{}: it records one camera, so it cannot be cut", output.name);
   const std::span<const Id> cameras = cameras_in(output, sources);
   const auto sounds = std::span(sources).subspan(cameras.size());
   if (cameras.size() < output.initial.size() || sounds.size() > output.sound.size() ||

@@ -40,7 +40,8 @@ Camera read_camera(Draft& draft, const NamedEntry& entry, const Setting& venue_t
           .proxy = draft.claim(entry.name + "/proxy", first_name + "/proxy", entry.named_at),
           .mbps = read_mbps(entry.table["mbps"], draft.show.rate, defaults),
           .source = source,
-          .watch = read_content_watch(entry.table["watch"], read_content_watch(venue_table["watch"], draft.watch))};
+          .watch = read_content_watch(entry.table["watch"],
+                                      read_content_watch(venue_table["watch"], draft.watch))};
 }
 
 void add_flows(Show& show, const Camera& camera) {

@@ -31,6 +31,17 @@ std::vector<std::string> command_of(const Show& show, const Camera& camera, cons
   return command;
 }
 
+std::vector<std::string> command_of(const RecorderConfig& recorder) {
+  return {"framelock",
+          "record",
+          "--listen=" + recorder.listen.ip_string(),
+          "--source=" + recorder.source,
+          fmt::format("--file-minutes={}", recorder.file_length / 1min),
+          fmt::format("--keep-free-gb={}", recorder.keep_free_gb),
+          recorder.sdp,
+          recorder.folder};
+}
+
 }  // namespace
 
 std::vector<Job> jobs_of(const Show& show, Id node) {
@@ -38,6 +49,10 @@ std::vector<Job> jobs_of(const Show& show, Id node) {
   for (const auto& [id, output] : show.outputs) {
     for (const HandOff& hand_off : output.hand_offs) {
       if (hand_off.receiver == node) jobs.push_back({hand_off.name, command_of(hand_off)});
+    }
+    for (const RecorderConfig& recorder : output.recorders) {
+      if (recorder.receiver == node)
+        jobs.push_back({recorder.name, command_of(recorder), Job::Kind::kRecorder});
     }
   }
   for (const auto& [id, camera] : show.cameras) {

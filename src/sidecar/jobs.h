@@ -7,7 +7,7 @@
 namespace framelock::sidecar {
 
 struct Job {
-  enum class Kind : std::uint8_t { kHandOff, kInput };
+  enum class Kind : std::uint8_t { kHandOff, kInput, kRecorder };
 
   std::string name;                  ///< The subject of its alarms.
   std::vector<std::string> command;  ///< No two jobs have the same. It never meets a shell.

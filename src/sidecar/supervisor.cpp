@@ -6,6 +6,8 @@
 namespace framelock::sidecar {
 namespace {
 
+constexpr std::array kKindNames{"hand_off", "srt_in", "record"};
+
 class Keeper final : public rtp::ServiceLoop {
  public:
   using ServiceLoop::ServiceLoop;
@@ -39,7 +41,7 @@ class Keeper final : public rtp::ServiceLoop {
         if (job.kind == Job::Kind::kInput && alarm.kind == "sidecar_down") alarm.kind = "srt_undecoded";
       }
       for (Metric& metric : std::span(status.metrics).subspan(first))
-        metric.labels["kind"] = job.kind == Job::Kind::kInput ? "srt_in" : "hand_off";
+        metric.labels["kind"] = kKindNames.at(static_cast<std::size_t>(job.kind));
     }
   }
 

@@ -34,8 +34,11 @@ TEST(Content, BlackIsFoundUnderALogoAndEndsAtOnce) {
 
 TEST(Content, NoiseIsFrozenButASmallThingThatCreepsIsNot) {
   ContentJudge judge({}, kWatch);
-  EXPECT_EQ(first_with(kFrozen, [&](int frame) { return judge.see(frame, tile_of(frame, 90, frame, 60)); }), -1);
-  EXPECT_EQ(first_with(kFrozen, [&](int frame) { return judge.see(frame, tile_of(frame, 90)); }, 500), 601);
+  EXPECT_EQ(first_with(kFrozen, [&](int frame) { return judge.see(frame, tile_of(frame, 90, frame, 60)); }),
+            -1);
+  EXPECT_EQ(first_with(
+                kFrozen, [&](int frame) { return judge.see(frame, tile_of(frame, 90)); }, 500),
+            601);
 }
 
 TEST(Content, ACheckOfZeroIsOff) {
@@ -56,7 +59,9 @@ TEST(Content, HissIsSilentButOneSampleOfOneChannelIsNotAndNorIsData) {
   const Buffer hiss{0xff, 0xf0, 0x00, 0x00, 0x10, 0xff};
   EXPECT_EQ(first_with(kSilent, [&](int frame) { return judge.hear(frame, {}, hiss); }), 150);
   EXPECT_EQ(judge.hear(151, {}, Buffer{0, 0, 0, 0xff, 0xc0, 0}), kNone);
-  EXPECT_EQ(first_with(kSilent, [&](int frame) { return judge.hear(frame, {SoundEncoding::kAm824}, Buffer(8)); }), -1);
+  EXPECT_EQ(
+      first_with(kSilent, [&](int frame) { return judge.hear(frame, {SoundEncoding::kAm824}, Buffer(8)); }),
+      -1);
 }
 
 TEST(IdleSources, LoseOnlyTheAlarmsOfTheirSilence) {

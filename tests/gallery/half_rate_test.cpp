@@ -23,8 +23,9 @@ TEST(HalfRate, ACameraAtTheFullRateIsNamed) {
   Venue venue(kRaw);
   venue.reload([](RtpInput& setting) { setting.is_half_rate = true; });
   for (FrameNumber frame = kToday; frame < kToday + 40; ++frame) venue.receive(frame, frame_of(kRaw, frame));
-  EXPECT_THAT(venue.alarms(),
-              testing::ElementsAre("rtp_rate: v1/cam1 sends 50 frames a second, but `half_rate` calls for 25"));
+  EXPECT_THAT(
+      venue.alarms(),
+      testing::ElementsAre("rtp_rate: v1/cam1 sends 50 frames a second, but `half_rate` calls for 25"));
 }
 
 TEST(HalfRate, TwinsGiveNoFrameTwoPicturesThroughSlipsAndLoss) {

@@ -16,10 +16,10 @@ std::string with_camera(const std::string& keys) {
 }
 
 TEST(GalleryKeys, EachKeyOfWatchComesFromTheNearestTable) {
-  const ShowPtr show = parse_show(
-      with_camera(kCamera + R"(, watch.fallback = true, sound = { format = "L24/48000/2", )"
-                            R"(rtp = "127.0.0.1:5102", watch.silent_ms = 3 })") +
-      "[video]\nwatch = { black_ms = 1, frozen_ms = 9 }");
+  const ShowPtr show =
+      parse_show(with_camera(kCamera + R"(, watch.fallback = true, sound = { format = "L24/48000/2", )"
+                                       R"(rtp = "127.0.0.1:5102", watch.silent_ms = 3 })") +
+                 "[video]\nwatch = { black_ms = 1, frozen_ms = 9 }");
   EXPECT_EQ(show->cameras.at(id_of("v1/a")).watch, (ContentWatch{1ms, 2ms, 30s, true}));
   EXPECT_EQ(show->sounds.at(id_of("v1/a/sound")).watch, (ContentWatch{1ms, 2ms, 3ms, true}));
 }

@@ -144,8 +144,8 @@ TEST(Input, ASourceAtAnotherRateIsNamed) {
     venue.receive(frame, camera.play(frame / 2, {noise_picture(kRaw, frame)}));
     EXPECT_EQ(venue.pictures[frame], noise_picture(kRaw, frame));
   }
-  EXPECT_THAT(venue.alarms(),
-              ElementsAre("rtp_rate: v1/cam1 sends 25 frames a second, but the show runs at 50: if that is meant, set half_rate = true"));
+  EXPECT_THAT(venue.alarms(), ElementsAre("rtp_rate: v1/cam1 sends 25 frames a second, but the show runs at "
+                                          "50: if that is meant, set half_rate = true"));
 }
 
 TEST(Input, ANewOffsetNeverGivesANumberTwice) {

@@ -1,0 +1,78 @@
+// The sidecar that records an output. Only a receiver runs it.
+#include "cli/commands.h"
+#include "cli/signals.h"
+#include "hand_off/intake.h"
+#include "hand_off/sdp_file.h"
+#include "recorder/folder.h"
+#include "sidecar/process.h"
+
+namespace framelock {
+namespace {
+
+constexpr timespec kWatchEvery{0, 10'000'000};
+constexpr int kWatchesForEachReport = 20;
+constexpr unsigned kSecondsToFinish = 10;
+
+struct RecordOptions {
+  std::filesystem::path sdp;
+  std::string listen;
+  recorder::Folder::Settings folder;
+};
+
+/// False once it has been told to stop.
+bool record_until_changed(const RecordOptions& options, const sigset_t& signals) {
+  const Platform& clock = real_platform();
+  const Address listen = Address::parse_ip(options.listen).value();
+  hand_off::SdpFile sdp(options.sdp, listen);
+  const Rate rate = sdp.streams().rate;
+  recorder::Folder folder(sdp.streams(), options.folder);
+  recorder::Spooler spooler(clock.now(), rate, folder);
+  const hand_off::Intake intake(sdp.streams(), listen, [&](hand_off::Frame frame) {
+    const FrameNumber number = recorder::frame_stamped(rate, frame.timestamp, clock.wall());
+    spooler.post(clock.now(), number, std::move(frame));
+  });
+  for (std::uint64_t watch = 0; !sdp.has_changed(); ++watch) {
+    if (watch % kWatchesForEachReport == 0) {
+      Status status = spooler.status(clock.now(), intake.patched_frames());
+      status.add("record_free_bytes", {}, folder.free_bytes());
+      sidecar::tell_supervisor(status);
+    }
+    if (sigtimedwait(&signals, nullptr, &kWatchEvery) <= 0) continue;
+    alarm(kSecondsToFinish);
+    return false;
+  }
+  return true;
+}
+
+void run_record(const RecordOptions& options) {
+  sidecar::join_supervisor();
+  const sigset_t signals = hold_signals();
+  // A receiver starts its recorders while it writes their files.
+  while (!exists(options.sdp)) {
+    Status status;
+    status.alarm("record_input", {}, "waits for its receiver to write " + options.sdp.string());
+    sidecar::tell_supervisor(status);
+    if (sigtimedwait(&signals, nullptr, &kWatchEvery) > 0) return;
+  }
+  while (record_until_changed(options, signals)) continue;
+}
+
+}  // namespace
+
+void add_record(CLI::App& app) {
+  const auto options = std::make_shared<RecordOptions>();
+  CLI::App* command = app.add_subcommand("record", "Record an output for its receiver")->group("");
+  command->add_option("sdp", options->sdp)->required();
+  command->add_option("folder", options->folder.path)->required();
+  command->add_option("--listen", options->listen)->required();
+  command->add_option("--source", options->folder.source)->required();
+  command->add_option("--keep-free-gb", options->folder.keep_free_gb);
+  command
+      ->add_option_function<int>("--file-minutes",
+                                 [options](int minutes) { options->folder.file_length = minutes * 1min; })
+      ->check(CLI::PositiveNumber)
+      ->required();
+  command->callback([options] { run_record(*options); });
+}
+
+}  // namespace framelock

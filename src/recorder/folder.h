@@ -1,0 +1,57 @@
+// One source's folder of Matroska files. None has a gap, so a frame's place in its file gives its number.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "hand_off/matroska.h"
+#include "io/descriptor.h"
+#include "recorder/spooler.h"
+
+namespace framelock::recorder {
+
+class Folder final : public Disk {
+ public:
+  struct Settings {
+    std::filesystem::path path;
+    std::string source;
+    Duration file_length{};
+    double keep_free_gb = 0;
+  };
+
+  Folder(hand_off::Streams streams, Settings settings)
+      : streams_(std::move(streams)), settings_(std::move(settings)) {}
+  ~Folder() override { abandon(); }
+
+  void write(FrameNumber number, const hand_off::Frame& frame) override;
+  void sync() override;
+  /// As of the last sync. Any thread may ask.
+  double free_bytes() const { return free_bytes_; }
+
+ private:
+  void check_room();
+  void begin(FrameNumber number, const hand_off::Frame& frame);
+  void write_at(std::uint64_t place, Bytes bytes) const;
+  void save_header() const;
+  /// Cuts off any part of a frame, and adds the index.
+  void finish();
+  /// The same, as far as the disk allows.
+  void abandon();
+  std::int64_t turn_of(FrameNumber number) const;
+
+  const hand_off::Streams streams_;
+  const Settings settings_;
+  std::atomic<double> free_bytes_ = 0;
+  Buffer bytes_;
+
+  // Of the open file, if there is one.
+  Descriptor file_;
+  std::filesystem::path path_;
+  hand_off::MatroskaFile contents_;
+  FrameNumber first_ = 0;
+  FrameNumber next_ = 0;
+  hand_off::Ticks origin_ = 0;
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace framelock::recorder
