@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "show/private_file.h"
 #include "time/timecode.h"
 
@@ -91,6 +93,7 @@ void Folder::finish() {
     std::filesystem::remove(path_);
   } else {
     checked(ftruncate(file_.get(), static_cast<off_t>(size_)), path_);
+    write_at(0, matroska_header(streams_, &contents_));  // There may be no room for the index.
     write_at(size_, matroska_index(contents_));
     contents_.index_at = size_;
     save_header();

@@ -1,6 +1,7 @@
 #include "recorder/spooler.h"
 
 #include <functional>
+#include <mutex>
 #include <utility>
 
 #include "rtp/media_clock.h"

@@ -107,7 +107,10 @@ void VideoFeed::offer_picture(const Frame& frame) {
   if (!sighting) return;
   if (leaps_ahead(*sighting)) return drop("timing");
   place(*sighting, frame);
-  if (own_rate_ == rate_) return;
+  const Duration step = span_of(ticks_between(std::exchange(last_timestamp_, frame.timestamp), frame.timestamp));
+  if (!sighting->may_follow_loss) leaves_gaps_ = step > rate_.period() * 3 / 2;
+  // A camera at the full rate has another picture for the second frame, which the twin may be sending.
+  if (own_rate_ == rate_ || !leaves_gaps_) return;
   // As if it had been sent again a period later, so that twins agree on the second frame as on any other.
   sighting->timestamp += timestamp_of(rate_, 1);
   sighting->frame += 1;

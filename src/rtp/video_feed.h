@@ -33,6 +33,8 @@ class VideoFeed final : public Feed {
   Diagnosis diagnosis_;
   Buffer picture_;
   std::optional<Sighting> last_sighting_;
+  std::uint32_t last_timestamp_ = 0;
+  bool leaves_gaps_ = false;  ///< Of a frame, between the last two pictures that had no loss between them.
   std::optional<Frame> first_field_;  ///< It is in `picture_`, and waits for the second.
   Buffer second_field_;
   std::optional<Header> in_second_field_;  ///< The latest packet that said it was of one.

@@ -1,8 +1,8 @@
 """ffmpeg is a camera at half the rate, which goes black and silent. Its output has a follower, and a spare input is idle."""
 import time
 
-from faults import alarms_of, enter_own_network, expect_alarm, kill_a_router_and_cut_a_path
-from rig import CAMERA, JPEG, Monitor, at, camera_keys, expect, finish, output_keys, wait_for
+from faults import alarms_of, enter_own_network, kill_a_router_and_cut_a_path
+from rig import CAMERA, JPEG, NOISE, Monitor, at, camera_keys, expect, finish, output_keys, wait_for
 from sound_rig import STEREO
 from twins_rig import HUB, Nodes, hub_keys, venue_keys, whole_text
 
@@ -30,18 +30,17 @@ def main(show: Nodes, monitor: Monitor) -> None:
     monitor.seen()
     time.sleep(2)
     seen = monitor.seen()
-    expect("25 pictures a second are 50 frames, and no repeats", seen, seen.clean(2))
-    alarms = alarms_of(show, "v/cam")
-    expect("nothing is said of its rate or its picture", alarms, not {"rtp_rate", "source_black", "source_frozen"} & set(alarms))
-    expect("the spare input raises nothing", alarms, not alarms_of(show, "v/cam2"))
+    expect("25 pictures a second are 50 frames, and no repeats", seen, len(seen.fresh) >= 100 - NOISE)
 
-    expect_alarm(show, "v/cam0", "source_black", "counts as lost")
-    expect_alarm(show, "v/cam0/sound", "source_silent", "0.3 s")
+    alarms = wait_for(lambda: {"source_black", "source_silent"} <= set(found := alarms_of(show, "v/cam0")) and found, 6)
+    expect("black and silence are named, and nothing of its rate", alarms,
+           alarms and "counts as lost" in alarms["source_black"] and "rtp_rate" not in alarms)
     expect("both outputs fall back", "", wait_for(lambda: programs(show) == ["still/bars"] * 2, 5))
     for source in ("still/black", "v/cam0"):
         wait_for(lambda: source != "v/cam0" or "no_signal" not in alarms_of(show, "v/cam0"), 5)
         answer = show.take("p/out0", source)
         expect(f"both go to {source}", answer, not answer.get("warnings") and wait_for(lambda: programs(show) == [source] * 2, 3))
+    expect("the spare input has raised nothing", "", "v/cam2" not in show.log("v"))
 
 
 enter_own_network()

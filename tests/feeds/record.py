@@ -59,7 +59,7 @@ def main(show: Nodes, monitor: Monitor) -> None:
     for source, changes_at in (("p/out0", cut), ("v/cam0", last), ("v/cam1", first)):
         pictures = recorded(show, source, PICTURE, "-pix_fmt uyvy422 -f rawvideo")
         wrong = [frame - first for frame in range(first, last)
-                 if pictures.get(frame) != struct.pack("!II", 1 + (frame >= changes_at), frame % 2**32) * (PICTURE // 8)]
+                 if pictures.get(frame) != struct.pack("!II", 7 + (frame >= changes_at), frame % 2**32) * (PICTURE // 8)]
         expect(f"each of {last - first} frames of {source} is its own, but for {excused:g} that the receiver lacked", wrong,
                first < cut < last and len(wrong) <= excused)
     sound = recorded(show, "v/cam0", 6 * FRAME, "-c:a copy -f s24be")
@@ -68,6 +68,6 @@ def main(show: Nodes, monitor: Monitor) -> None:
 
 
 enter_own_network()
-with Nodes(TEXT) as nodes, Monitor() as screen, Numbered(), Numbered(1, 2), Microphone():
+with Nodes(TEXT) as nodes, Monitor() as screen, Numbered(0, 7), Numbered(1, 8), Microphone():
     main(nodes, screen)
 finish()

@@ -13,6 +13,7 @@ TEST(HalfRate, EachPictureIsTwoFramesAndRaisesNothing) {
     for (FrameNumber frame = kToday; frame < kToday + 1200; frame += 2) {
       venue.receive(frame, camera.play(frame / 2, {noise_picture(kRaw, frame)}));
       ASSERT_EQ(venue.pictures[frame], noise_picture(kRaw, frame));
+      if (frame == kToday) continue;  // One picture shows no rate.
       ASSERT_EQ(venue.pictures[frame + 1], noise_picture(kRaw, frame));
     }
     EXPECT_THAT(venue.alarms(), testing::IsEmpty());

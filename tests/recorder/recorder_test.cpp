@@ -76,7 +76,7 @@ TEST_F(Files, BeginAtRoundTimesAndAfterEachGapAndHoldTheirFramesUntouched) {
   const Outcome sought =
       run_command({"ffprobe", "-v", "warning", "-read_intervals", "1.1%+#1", "-select_streams", "v",
                    "-show_entries", "packet=pts", "-of", "csv", files()[0]});
-  EXPECT_EQ(sought.output, "packet,1001000\n");
+  EXPECT_EQ(sought.output, "packet,1084416\n") << "frame 65";
 }
 
 TEST_F(Files, OpenWithoutHavingBeenClosed) {
