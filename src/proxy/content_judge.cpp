@@ -59,8 +59,8 @@ ContentFault ContentJudge::hear(FrameNumber frame, SoundFormat format, Bytes sam
 bool ContentJudge::has_lasted(Duration limit, Spell& spell, FrameNumber frame, bool is_true) const {
   if (std::abs(frame - std::exchange(spell.last, frame)) > rate_.frames_in(kBreak) || !is_true)
     spell.first.reset();
-  if (is_true && !spell.first) spell.first = frame;
-  return limit > 0s && spell.first && frame - *spell.first >= rate_.frames_in(limit);
+  if (is_true && limit > 0s && !spell.first) spell.first = frame;
+  return spell.first && frame - *spell.first >= rate_.frames_in(limit);
 }
 
 }  // namespace framelock::proxy

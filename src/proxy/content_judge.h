@@ -22,6 +22,8 @@ class ContentJudge {
   /// For a picture that cannot be decoded here. It is frozen only if its bytes stay the very same.
   ContentFault see_coded(FrameNumber frame, Bytes codestream);
   ContentFault hear(FrameNumber frame, SoundFormat format, Bytes samples);
+  /// Whether the last picture is at fault, or will be if it stays so.
+  bool suspects() const { return black_.first || frozen_.first; }
 
  private:
   /// A run of frames of which something is true.

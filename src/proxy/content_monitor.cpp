@@ -14,6 +14,17 @@ constexpr Duration kVerdictLife = 1500ms;
 /// A decoder of H.264 needs every frame, so those may queue.
 constexpr int kMostWaitingH264 = 16;
 
+/// A decoder can begin where there is a sequence parameter set.
+bool is_key_frame(Bytes h264) {
+  constexpr std::array<std::uint8_t, 3> kStartCode{0, 0, 1};
+  constexpr int kSequenceParameterSet = 7;
+  for (auto at = h264.begin();
+       (at = std::ranges::search(Bytes(at, h264.end()), kStartCode).end()) != h264.end();) {
+    if ((*at & 0x1f) == kSequenceParameterSet) return true;
+  }
+  return false;
+}
+
 void raise_alarm(Status& status, const std::string& name, ContentFault fault, const ContentWatch& watch) {
   const auto say = [&](const char* kind, const char* state, Duration limit) {
     status.alarm(kind, name,
@@ -32,6 +43,7 @@ struct ContentMonitor::Watched {
       : watch(watch), format(format), judge(rate, watch) {}
 
   void find(MonoTime now, ContentFault found) {
+    needs_each_frame = judge.suspects();
     fault = found;
     judged_at = now;
   }
@@ -46,6 +58,8 @@ struct ContentMonitor::Watched {
   std::unique_ptr<Shrinker> shrinker;
   std::mutex hearing;  ///< A reload may pass a sound from one RTP thread to another.
   std::atomic<int> waiting = 0;
+  /// H.264 is decoded from a key frame until it gives a picture that is well.
+  std::atomic<bool> needs_each_frame = false;
   std::atomic<ContentFault> fault = ContentFault::kNone;
   std::atomic<MonoTime> judged_at = MonoTime::min();
   std::atomic<MonoTime> posted_at = MonoTime::min();
@@ -141,12 +155,13 @@ void ContentMonitor::look_at(const Camera& camera, const rtp::Picture& picture) 
   const auto& source = std::get<RtpSource>(camera.source);
   if (!watched || watched->format != (source.proxy ? *source.proxy : source.picture).format) return;
   const MonoTime now = clock_.now();
-  // A lost one is looked at as often as can be, so that it is soon back.
-  const bool is_due =
-      std::get<VideoFormat>(watched->format).encoding == Encoding::kH264
-          ? watched->waiting < kMostWaitingH264
-          : watched->waiting == 0 && (now >= watched->posted_at.load() + kLookEvery || watched->is_lost(now));
-  if (!is_due) return;
+  const bool has_rested = watched->waiting == 0 && now >= watched->posted_at.load() + kLookEvery;
+  if (std::get<VideoFormat>(watched->format).encoding == Encoding::kH264) {
+    if (has_rested && is_key_frame(picture.bytes)) watched->needs_each_frame = true;
+    if (!watched->needs_each_frame || watched->waiting >= kMostWaitingH264) return;
+  } else if (!has_rested && !(watched->waiting == 0 && watched->is_lost(now))) {
+    return;  // A lost one is looked at as often as can be, so that it is soon back.
+  }
   watched->posted_at = now;
   static_cast<Looker*>(thread_for(camera.venue))->post(watched, picture);
 }

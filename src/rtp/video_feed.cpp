@@ -107,7 +107,8 @@ void VideoFeed::offer_picture(const Frame& frame) {
   if (!sighting) return;
   if (leaps_ahead(*sighting)) return drop("timing");
   place(*sighting, frame);
-  const Duration step = span_of(ticks_between(std::exchange(last_timestamp_, frame.timestamp), frame.timestamp));
+  const Duration step =
+      span_of(ticks_between(std::exchange(last_timestamp_, frame.timestamp), frame.timestamp));
   if (!sighting->may_follow_loss) leaves_gaps_ = step > rate_.period() * 3 / 2;
   // A camera at the full rate has another picture for the second frame, which the twin may be sending.
   if (own_rate_ == rate_ || !leaves_gaps_) return;

@@ -98,7 +98,7 @@ struct Command {
   /// try.
   bool may_be_misread = false;
   std::uint64_t version = 0;  ///< Of the show by which its sender has named sources and sound levels.
-  std::map<Id, Id> leaders;  ///< Of the outputs that a take has only because they follow another.
+  std::map<Id, Id> leaders;   ///< Of the outputs that a take has only because they follow another.
 
   /// A booking stands apart from its sender's order, and can be cancelled.
   bool is_booking() const {

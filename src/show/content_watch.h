@@ -12,8 +12,8 @@ struct ContentWatch {
   Duration black = 5s;
   Duration frozen = 30s;
   Duration silent = 30s;
-  /// The gateway stops sending such a source, so that its outputs fall back. It is off by default, since black
-  /// or silence may be meant. Turn it on where nobody watches the output (journal/small-gallery-things.md).
+  /// The gateway stops sending such a source, so that its outputs fall back. Off by default, since black or
+  /// silence may be meant. Turn it on where nobody watches the output (journal/small-gallery-things.md).
   bool counts_as_lost = false;
 
   bool operator==(const ContentWatch&) const = default;

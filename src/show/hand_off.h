@@ -22,7 +22,7 @@ struct HandOff {
 };
 
 struct RecorderConfig {
-  std::string name;  ///< "world/out1/record".
+  std::string name;    ///< "world/out1/record".
   std::string source;  ///< The name of the output or camera.
   std::filesystem::path folder;
   Duration file_length{};

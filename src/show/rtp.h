@@ -59,7 +59,7 @@ struct RtpInput {
   std::optional<SecondLeg> second_leg;
   std::uint32_t media_clock_offset = 0;  ///< What a locked sound adds to its timestamps (RFC 7273).
   ShowTime connected_at;                 ///< When a control system last connected it, if one has.
-  bool is_half_rate = false;  ///< Each of its pictures is two of the show's frames.
+  bool is_half_rate = false;             ///< Each of its pictures is two of the show's frames.
 
   std::size_t legs() const { return second_leg ? 2 : 1; }
   /// The stream as it would be if it came on that leg alone.

@@ -22,16 +22,18 @@ before(async () => {
       [[production.output]]\nname = "main"\n${JPEG}
       sound = { format = "L24/48000/2", follow = "venue", channels = "3-4" }
       hand_off = { name = "<i>bbc", port = 26100, url = "srt://${show.ip}:9000?mode=listener" }
-      [[production.output]]\nname = "clean"\n${JPEG}\nfollows = "main"\nfallback = "bars"\nfallback_after_ms = 60000`,
+      [[production.output]]\nname = "clean"\n${JPEG}\nfollows = "main"\nfallback = "bars"\nfallback_after_ms = 60000
+      [[production.record]]\nsources = "main"\nfolder = "disk"\nport = 26200\nkeep_free_gb = 1e6`,
   });
   [browser] = await Promise.all([launchBrowser(), show.up()]);
 });
 after(() => Promise.all([browser.close(), show.down()]));
 
-test("the engineer's page lists a hand-off that has no taker, and its alarm", async () => {
+test("the engineer's page lists a hand-off that has no taker, a recorder that has no room, and their alarms", async () => {
   const tab = new Tab(await browser.newPage());
   await tab.page.goto(`${show.url}/#token=${show.token}&engineer`);
   await tab.says("#hand-offs", /world\/main\/<i>bbc.*london\/receiver.*no taker/s);
+  await tab.says("#recorders", /world\/main\/record.*london\/receiver.*record_failing/s);
   await tab.says("#alarms", `world/main/<i>bbc has no taker: nobody calls ${show.ip}:9000`);
 });
 
