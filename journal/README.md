@@ -124,6 +124,8 @@ The last column names what a later entry has replaced.
 | [hand-off-as-a-sidecar](hand-off-as-a-sidecar.md) | Why the hand-off has its own RTP and SRT, and ffmpeg only encodes. TR-07, and how a node keeps a process running. | |
 | [srt-in](srt-in.md) | Decoding in a sidecar, playing its bursts evenly, and cameras that are late. | |
 | [small-gallery-things](small-gallery-things.md) | Half-rate cameras, black and frozen ones, followers, stills and idle inputs. | |
+| [recording](recording.md) | Files with no gaps from a receiver's sidecar, and what a crash or a bad disk costs. | |
+| [home-line](home-line.md) | Pacing and shrinking a console's tiles by how long each takes to be confirmed. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |

@@ -15,6 +15,8 @@ None of the options that lost was built. They were ruled out by reading the code
 | The gateway delivers frame n again as n + 1 | At a slip, a twin that has lost one picture gives n + 1 another picture than its twin does |
 | **The picture is offered again, with its timestamp a period on** | Chosen. The twins' table sees a full-rate camera, and nothing after it changes |
 
+The first version doubled every picture. A test with the key set on a full-rate camera then had twins give one frame two pictures, since the made-up timestamp was also a real one. So a gateway doubles only while it sees gaps.
+
 ## Black, frozen and silent
 
 | how it sets off a fallback | verdict |
@@ -25,7 +27,11 @@ None of the options that lost was built. They were ruled out by reading the code
 A verdict lapses after 1.5 s, so a starved background thread cannot keep a good camera off the air. The alarms are on by default, and the fallback is not: a locked-off camera on an empty pitch is frozen by any measure.
 Equal bytes would be the cheapest test of a freeze, but an encoder's rate control changes them, so that is used only for JPEG XS, which has no decoder here.
 
-COST
+| the watching thread, in cores, three times 3 s each | |
+| --- | --- |
+| 1080p JPEG at 100 Mbit/s, twice a second | 0.017, 0.011, 0.021 |
+| that, and every frame of a 360p50 H.264 proxy | 0.093, 0.096, 0.096 |
+| that, and the proxy's key frames alone while it is well (chosen) | 0.019, 0.016, 0.016 |
 
 ## Followers
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "hand_off/coding.h"
 #include "hand_off/ffmpeg_command.h"
 #include "hand_off/matroska.h"
 #include "hand_off/tr07.h"
@@ -80,14 +81,22 @@ void Courier::send_encoded(const SrtCall* call, const std::stop_token& stop) {
     send(*call, stream.first(whole));
     return whole;
   };
-  sidecar::Ffmpeg ffmpeg(
-      ffmpeg_command(streams_, order_.video_rate, call != nullptr ? "pipe:1" : order_.other_url),
-      call != nullptr ? sidecar::Ffmpeg::Sink(send_packets) : nullptr);
-  Buffer bytes = matroska_header(streams_);
-  ffmpeg.write(bytes, stop);
+  std::optional<sidecar::Ffmpeg> ffmpeg;
+  Buffer coding;
+  Buffer bytes;
   for_each_frame(call, stop, [&](const Frame& frame, bool /*is_behind*/) {
+    if (const Buffer before = std::exchange(coding, coding_of(streams_, frame));
+        !ffmpeg || before != coding) {
+      auto command =
+          ffmpeg_command(streams_, order_.video_rate, call != nullptr ? "pipe:1" : order_.other_url);
+      // Its timestamps go on from those of the one before.
+      command.insert(command.end() - 1,
+                     {"-output_ts_offset", fmt::format("{}ms", frame.time * 1000 / kTicksPerSecond)});
+      ffmpeg.emplace(command, call != nullptr ? sidecar::Ffmpeg::Sink(send_packets) : nullptr);
+      ffmpeg->write(matroska_header(streams_), stop);
+    }
     write_matroska(streams_, frame, bytes);
-    ffmpeg.write(bytes, stop);
+    ffmpeg->write(bytes, stop);
   });
 }
 

@@ -16,24 +16,21 @@ constexpr int kMostWaitingH264 = 16;
 
 /// A decoder can begin where there is a sequence parameter set.
 bool is_key_frame(Bytes h264) {
-  constexpr std::array<std::uint8_t, 3> kStartCode{0, 0, 1};
   constexpr int kSequenceParameterSet = 7;
-  for (auto at = h264.begin();
-       (at = std::ranges::search(Bytes(at, h264.end()), kStartCode).end()) != h264.end();) {
-    if ((*at & 0x1f) == kSequenceParameterSet) return true;
+  for (std::size_t at = 0; at + 3 < h264.size(); ++at) {
+    if (rtp::load<3>(h264, at) == 1 && (h264[at + 3] & 0x1f) == kSequenceParameterSet) return true;
   }
   return false;
 }
 
 void raise_alarm(Status& status, const std::string& name, ContentFault fault, const ContentWatch& watch) {
-  const auto say = [&](const char* kind, const char* state, Duration limit) {
-    status.alarm(kind, name,
-                 fmt::format("{} has been {} for over {:g} s{}.", name, state, to_seconds(limit),
-                             watch.counts_as_lost ? ", so it counts as lost" : ""));
+  const auto text = [&](const char* state, Duration limit) {
+    return fmt::format("{} has been {} for over {:g} s{}.", name, state, to_seconds(limit),
+                       watch.counts_as_lost ? ", so it counts as lost" : "");
   };
-  if (fault == ContentFault::kBlack) say("source_black", "black", watch.black);
-  if (fault == ContentFault::kFrozen) say("source_frozen", "frozen", watch.frozen);
-  if (fault == ContentFault::kSilent) say("source_silent", "silent", watch.silent);
+  if (fault == ContentFault::kBlack) status.alarm("source_black", name, text("black", watch.black));
+  if (fault == ContentFault::kFrozen) status.alarm("source_frozen", name, text("frozen", watch.frozen));
+  if (fault == ContentFault::kSilent) status.alarm("source_silent", name, text("silent", watch.silent));
 }
 
 }  // namespace

@@ -5,22 +5,19 @@
 
 #include <algorithm>
 
+#include "hand_off/coding.h"
 #include "show/private_file.h"
 #include "time/timecode.h"
 
 namespace framelock::recorder {
 
 void Folder::write(FrameNumber number, const hand_off::Frame& frame) try {
-  if (file_ && (number != next_ || turn_of(number) != turn_of(first_))) finish();
-  if (!file_) begin(number, frame);
-  hand_off::Frame timed = frame;
-  timed.time -= origin_;
-  timed.sound_time = std::max<hand_off::Ticks>(timed.sound_time - origin_, 0);
-  write_matroska(streams_, timed, bytes_);
-  write_at(size_, bytes_);
-  if ((number - first_) % streams_.rate.frames_in(1s) == 0) contents_.index.emplace_back(timed.time, size_);
-  contents_.duration = timed.time + hand_off::period_of(streams_.rate);
-  size_ += bytes_.size();
+  const Buffer coding_before = std::exchange(coding_, coding_of(streams_, frame));
+  if (file_ && (number != next_ || coding_ != coding_before || turn_of(number) != turn_of(first_))) finish();
+  if (!file_) begin(number);
+  const Bytes bytes = container_->add(frame, size_);
+  write_at(size_, bytes);
+  size_ += bytes.size();
   next_ = number + 1;
 } catch (const std::runtime_error&) {
   abandon();
@@ -51,23 +48,19 @@ void Folder::check_room() {
   }
 }
 
-void Folder::begin(FrameNumber number, const hand_off::Frame& frame) {
+void Folder::begin(FrameNumber number) {
   std::filesystem::create_directories(settings_.path);
   check_room();
+  container_ = make_container(streams_, settings_.source, number);
   const Timecode timecode = timecode_of(streams_.rate, number);
-  std::string name = fmt::format("{}_{}.mkv", timecode.date(), timecode.label());
+  std::string name =
+      fmt::format("{}_{}_{}.{}", timecode.date(), timecode.label(), number, container_->extension());
   // ffmpeg takes what comes before a colon for a protocol.
   std::ranges::replace_if(
       name, [](char letter) { return letter == ':' || letter == ';'; }, '.');
   path_ = settings_.path / name;
-  contents_ = {{{"TITLE", settings_.source},
-                {"TIMECODE", timecode.label()},
-                {"DATE_RECORDED", timecode.date()},
-                {"FIRST_FRAME", std::to_string(number)},
-                {"FORMAT", streams_.layers.at(0).format.to_string()}}};
   first_ = next_ = number;
-  origin_ = frame.time;
-  const Buffer header = matroska_header(streams_, &contents_);
+  const Buffer header = container_->header(0, 0);
   size_ = header.size();
   file_ = Descriptor(checked(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666), path_));
   write_at(0, header);
@@ -83,8 +76,8 @@ void Folder::write_at(std::uint64_t place, Bytes bytes) const {
   }
 }
 
-void Folder::save_header() const {
-  write_at(0, matroska_header(streams_, &contents_));
+void Folder::save_header(std::uint64_t index_at) const {
+  write_at(0, container_->header(next_ - first_, index_at));
   checked(fdatasync(file_.get()), path_);
 }
 
@@ -93,10 +86,9 @@ void Folder::finish() {
     std::filesystem::remove(path_);
   } else {
     checked(ftruncate(file_.get(), static_cast<off_t>(size_)), path_);
-    write_at(0, matroska_header(streams_, &contents_));  // There may be no room for the index.
-    write_at(size_, matroska_index(contents_));
-    contents_.index_at = size_;
-    save_header();
+    write_at(0, container_->header(next_ - first_, 0));  // There may be no room for the index.
+    write_at(size_, container_->index(size_));
+    save_header(size_);
   }
   file_ = {};
 }

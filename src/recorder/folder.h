@@ -1,11 +1,10 @@
-// One source's folder of Matroska files. None has a gap, so a frame's place in its file gives its number.
+// One source's folder of files. None has a gap, so a frame's place in its file gives its number.
 #pragma once
 
 #include <filesystem>
-#include <optional>
 
-#include "hand_off/matroska.h"
 #include "io/descriptor.h"
+#include "recorder/container.h"
 #include "recorder/spooler.h"
 
 namespace framelock::recorder {
@@ -30,9 +29,9 @@ class Folder final : public Disk {
 
  private:
   void check_room();
-  void begin(FrameNumber number, const hand_off::Frame& frame);
+  void begin(FrameNumber number);
   void write_at(std::uint64_t place, Bytes bytes) const;
-  void save_header() const;
+  void save_header(std::uint64_t index_at = 0) const;
   /// Cuts off any part of a frame, and adds the index.
   void finish();
   /// The same, as far as the disk allows.
@@ -42,15 +41,14 @@ class Folder final : public Disk {
   const hand_off::Streams streams_;
   const Settings settings_;
   std::atomic<double> free_bytes_ = 0;
-  Buffer bytes_;
 
   // Of the open file, if there is one.
   Descriptor file_;
   std::filesystem::path path_;
-  hand_off::MatroskaFile contents_;
+  std::unique_ptr<Container> container_;
+  Buffer coding_;
   FrameNumber first_ = 0;
   FrameNumber next_ = 0;
-  hand_off::Ticks origin_ = 0;
   std::uint64_t size_ = 0;
 };
 

@@ -57,6 +57,7 @@ struct PictureToMake {
   VideoFormat format;
   std::size_t most_bytes = 0;
   std::vector<Id> outputs;
+  bool is_fallback = false;  ///< Of any of them.
 };
 
 std::vector<PictureToMake> pictures_of(const Show& show) {
@@ -75,8 +76,10 @@ std::vector<PictureToMake> pictures_of(const Show& show) {
           places.try_emplace({source, format.to_string(), most_bytes}, pictures.size());
       if (is_new) pictures.push_back({&still, format, most_bytes});
       pictures.at(place->second).outputs.push_back(id);
+      pictures.at(place->second).is_fallback |= std::ranges::count(output.fallback.sources, source) > 0;
     }
   }
+  std::ranges::stable_sort(pictures, {}, [](const PictureToMake& picture) { return picture.still->name; });
   return pictures;
 }
 
@@ -100,8 +103,9 @@ Stills make_stills(const Show& show, const Stills& before, const StillsWanted& w
   Stills stills{.file = show.digest};
   for (std::vector<PictureToMake> left = pictures_of(show); !left.empty();) {
     const std::set<Id> soonest = wanted.soonest();
-    const auto next = std::ranges::max_element(
-        left, {}, [&](const PictureToMake& picture) { return soonest.contains(picture.still->id); });
+    const auto next = std::ranges::max_element(left, {}, [&](const PictureToMake& picture) {
+      return std::pair(soonest.contains(picture.still->id), picture.is_fallback);
+    });
     make(show, *next, before, stills);
     left.erase(next);
     wanted.take(stills);

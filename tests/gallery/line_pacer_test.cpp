@@ -20,7 +20,7 @@ struct HomeViewer {
   };
 
   Seen watch(Duration span) {
-    constexpr std::array<std::size_t, kTileGrades> kBytes{178'000, 72'000, 52'000, 27'000};
+    constexpr std::array<std::size_t, kTileGrades> kBytes{178'000, 72'000, 52'000, 41'000, 27'000};
     Seen seen;
     for (const MonoTime end = now + span; now < end; now += 1ms) {
       for (; !answers.empty() && answers.front().first <= now; answers.pop_front())

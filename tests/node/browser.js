@@ -23,7 +23,10 @@ export class Tab {
     this.page = page;
     page.on("pageerror", (error) => this.errors.push(error.message));
     page.on("websocket", (socket) =>
-      socket.on("framesent", ({ payload }) => this.sent.push(JSON.parse(String(payload)))),
+      socket.on("framesent", ({ payload }) => {
+        const message = JSON.parse(String(payload));
+        if (message.type !== "got") this.sent.push(message); // One of those answers each picture.
+      }),
     );
   }
 

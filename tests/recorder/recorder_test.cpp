@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "recorder/folder.h"
+#include "rtp/black.h"
 #include "rtp/media_clock.h"
 #include "show/shows.h"
 #include "show/sources.h"
@@ -79,6 +80,34 @@ TEST_F(Files, BeginAtRoundTimesAndAfterEachGapAndHoldTheirFramesUntouched) {
   EXPECT_EQ(sought.output, "packet,1084416\n") << "frame 65";
 }
 
+TEST_F(Files, OfJpegXsAreTransportStreamsThatAreStampedWithTheTimeOfDay) {
+  const VideoFormat format = VideoFormat::parse("jpeg-xs 320x180 4:2:2 10-bit");
+  const Buffer picture = rtp::black_picture(format);
+  Folder disk({kRate, {{format}}, {{}}}, {scratch / "v/cam", "v/cam", 1min});
+  for (FrameNumber count = 0; count < 20; ++count) {
+    hand_off::Frame frame = frame_of(count);
+    frame.layers = {std::make_shared<const hand_off::Picture>(1, picture)};
+    disk.write(start + count, frame);
+  }
+  EXPECT_THAT(files().at(0), testing::EndsWith(fmt::format("_{}.ts", start)));
+  const Duration time_of_day = kRate.capture(start).time_since_epoch() % 24h - tai_ahead_of_utc();
+  EXPECT_THAT(run_command({"ffprobe", "-v", "quiet", "-count_packets", "-select_streams", "0",
+                           "-show_entries", "stream=start_pts,nb_read_packets", "-of", "csv", files().at(0)})
+                  .output,
+              HasSubstr(fmt::format("stream,{},20", rtp::ticks_of(time_of_day, rtp::kTicksPerSecond))));
+
+  // Another size is the same coding, and another profile is not.
+  const std::size_t header = std::string(picture.begin(), picture.end()).find("\xff\x12");
+  for (FrameNumber count = 20; const std::size_t changed : {header + 7, header + 8}) {
+    hand_off::Picture other(1, picture);
+    other[0][changed] ^= 1;
+    hand_off::Frame frame = frame_of(count);
+    frame.layers = {std::make_shared<const hand_off::Picture>(other)};
+    disk.write(start + count++, frame);
+    EXPECT_EQ(files().size(), changed == header + 7 ? 1U : 2U);
+  }
+}
+
 TEST_F(Files, OpenWithoutHavingBeenClosed) {
   Folder disk = folder();
   for (FrameNumber count = 0; count < 20; ++count) disk.write(start + count, frame_of(count));
@@ -98,6 +127,7 @@ TEST_F(Files, KeepTheirWholeFramesWhenAWriteFails) {
   setrlimit(RLIMIT_FSIZE, &limit);
   expect_frames(files().at(0), 0, count);
   disk.write(start + 30, frame_of(30));
+  disk.sync();
   expect_frames(files().at(1), 30, 31);
 }
 

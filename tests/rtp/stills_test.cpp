@@ -93,7 +93,8 @@ TEST_F(StillsTest, OneThatGoesOnAirIsMadeNextAndHandedOverAtOnce) {
                               had_it.push_back(so_far.pictures.contains({kOutput, on_air}));
                             }};
   make_stills(*show_with(R"(["a.jpg", "b.jpg", "c.jpg", "d.jpg"])"), {}, wanted);
-  EXPECT_THAT(had_it, ElementsAre(false, true, true, true));
+  // Each is also made for the outputs that have no format.
+  EXPECT_THAT(had_it, ElementsAre(false, true, true, true, true, true, true, true));
 }
 
 TEST_F(StillsTest, KnownBugOneThatIsOnAirWaitsForOneOtherAtMost) {
@@ -106,7 +107,7 @@ TEST_F(StillsTest, KnownBugOneThatIsOnAirWaitsForOneOtherAtMost) {
   int turns = 0;
   const Stills stills = make_stills(*show_with(R"(["a.jpg", "b.jpg", "c.jpg", "d.jpg"])"), {},
                                     {[&] { return on_air; }, [&](const Stills& /*so_far*/) { ++turns; }});
-  ASSERT_EQ(stills.pictures.size(), on_air.size());
+  ASSERT_EQ(stills.pictures.size(), 3 * on_air.size()) << "for each output";
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(turns, 2), "turns");
 }
 

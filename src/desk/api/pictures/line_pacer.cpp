@@ -22,8 +22,8 @@ constexpr double kLeastBudget = 60e3;
 constexpr double kLeastFirstBudget = 500e3;
 /// Tiles get smaller to keep the first rate, and larger again if they can keep the second. A lower rate would
 /// not only jerk: each instant would be on the line for longer, and so older.
-constexpr double kLeastInstantsASecond = 18;
-constexpr double kAmpleInstantsASecond = 23;
+constexpr double kLeastInstantsASecond = 20;
+constexpr double kAmpleInstantsASecond = 25;
 
 }  // namespace
 

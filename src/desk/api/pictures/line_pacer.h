@@ -11,7 +11,7 @@
 namespace framelock {
 
 /// Tiles of grade 0 are as their venues made them, and those of each later grade are smaller.
-inline constexpr int kTileGrades = 4;
+inline constexpr int kTileGrades = 5;
 
 class LinePacer {
  public:
@@ -57,7 +57,7 @@ class LinePacer {
   MonoTime next_send_ = MonoTime::min();
   int grade_ = 0;
   double full_bytes_ = 0;
-  std::array<double, kTileGrades> shares_{1, 0.4, 0.3, 0.15};  ///< Of grade 0's bytes, as last seen.
+  std::array<double, kTileGrades> shares_{1, 0.4, 0.29, 0.23, 0.16};  ///< Of grade 0's bytes, as last seen.
 
   Round round_;
   MonoTime cut_at_ = MonoTime::min();

@@ -8,10 +8,10 @@ namespace framelock {
 namespace {
 
 struct TileGrade {
-  int divisor = 1;  ///< Of width and height.
+  int eighths = 8;  ///< Of width and height.
   int quality = 0;
 };
-constexpr std::array<TileGrade, kTileGrades> kGrades{{{}, {2, 70}, {2, 35}, {4, 45}}};
+constexpr std::array<TileGrade, kTileGrades> kGrades{{{}, {4, 70}, {4, 35}, {3, 35}, {2, 45}}};
 /// No venue makes a larger one.
 constexpr int kLongestSide = 2048;
 constexpr FrameNumber kFramesKept = 8;
@@ -29,9 +29,9 @@ Buffer regraded(Bytes jpeg, int grade) {
   if (tjDecompressHeader3(decoder.get(), jpeg.data(), jpeg.size(), &width, &height, &unused, &unused) != 0 ||
       std::min(width, height) < 1 || std::max(width, height) > kLongestSide)
     return {};
-  const auto [divisor, quality] = kGrades.at(grade);
-  width = (width + divisor - 1) / divisor;
-  height = (height + divisor - 1) / divisor;
+  const auto [eighths, quality] = kGrades.at(grade);
+  width = (width * eighths + 7) / 8;
+  height = (height * eighths + 7) / 8;
   Buffer pixels(std::size_t{3} * width * height);
   Buffer file(tjBufSize(width, height, TJSAMP_420));
   std::uint8_t* data = file.data();
