@@ -27,6 +27,7 @@ Show parse_pinned_show(std::string_view text, const std::filesystem::path& origi
   read_hubs(draft, file);
   read_venue_hubs(draft, file);
   read_network(draft, file);
+  read_stills(draft, file["stills"]);
   read_productions(draft, file);
   read_catalogue(draft, file);
   number_destinations(draft.show, pins);
@@ -35,6 +36,7 @@ Show parse_pinned_show(std::string_view text, const std::filesystem::path& origi
   read_endpoints(draft);
   read_dscp(draft.show, file["network"]);
   read_hand_offs(draft);
+  read_recorders(draft);
   check_sent_streams(draft);
   file.reject_unknown_keys();
   draft.show.digest = digest_of(draft.show);

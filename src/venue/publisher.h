@@ -48,6 +48,8 @@ class Publisher : public Intake {
   void make_plan(MonoTime now);
   void publish_plan(std::map<Id, std::vector<SendOrder>> orders);
   void announce_sources(MonoTime now);
+  /// For a source with no signal: whether nobody misses it.
+  bool is_idle(MonoTime now, Id source) const;
   double loss_to_routers(MonoTime now);
 
   Node& node_;
