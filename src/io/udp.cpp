@@ -118,6 +118,7 @@ UdpSocket::UdpSocket(const Address& bind, const UdpOptions& options) : layer_(op
     set_option(fd(), bind.v6 ? SOL_IPV6 : SOL_IP, bind.v6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
   set_option(fd(), SOL_SOCKET, SO_BROADCAST, options.broadcast ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_REUSEADDR, options.reuse_address ? 1 : 0);
+  set_option(fd(), SOL_SOCKET, SO_REUSEPORT, options.joins_port ? 1 : 0);
   set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_option(fd(), SOL_UDP, UDP_GRO, options.gro ? 1 : 0);
   // The two bits below it are ECN's.
@@ -217,6 +218,7 @@ std::size_t UdpSocket::receive_some(ReceiveSpace& space, std::size_t most,
   const ArrivalClock::Reading before = read_clocks();
   const std::size_t count = layer_ ? layer_->receive(fd(), {messages.data(), most})
                                    : std::max(0, recvmmsg(fd(), messages.data(), most, 0, nullptr));
+  const ArrivalClock::Reading after = count > 0 ? read_clocks() : before;
   for (std::size_t i = 0; i < count; ++i) {
     msghdr& message = messages[i].msg_hdr;
     Batch batch{.peer = from_sockaddr(from[i]),
@@ -229,7 +231,8 @@ std::size_t UdpSocket::receive_some(ReceiveSpace& space, std::size_t most,
         batch.packet_bytes = control_value<int>(control);
       } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
         const auto stamp = control_value<timespec>(control);
-        age = arrivals_.age(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), read_clocks());
+        age = arrivals_.age(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec), after) +
+              (CrystalClock::now().time_since_epoch() - after.crystal);
       } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
         space.called = address_of(control_value<in_pktinfo>(control).ipi_spec_dst);
       } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {

@@ -69,8 +69,7 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
 
   void post(std::shared_ptr<Watched> camera, const rtp::Picture& picture) {
     ++camera->waiting;
-    jobs_.post(
-        {std::move(camera), picture.frame, {picture.bytes.begin(), picture.bytes.end()}, picture.packets});
+    jobs_.post({std::move(camera), picture.frame, picture.pieces.copy(), picture.packets});
     loop().wake();
   }
 
@@ -109,7 +108,7 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
       if (!camera.shrinker) camera.shrinker = make_shrinker(std::get<VideoFormat>(camera.format));
       if (camera.shrinker) {
         camera.shrinker->shrink(
-            {job.frame, job.bytes, job.packets},
+            {job.frame, Pieces(job.bytes), job.packets},
             [&](FrameNumber frame, const Tile& tile) { camera.find(now, camera.judge.see(frame, tile)); });
       } else {
         // The boxes may hold a timecode.
@@ -154,7 +153,7 @@ void ContentMonitor::look_at(const Camera& camera, const rtp::Picture& picture) 
   const MonoTime now = clock_.now();
   const bool has_rested = watched->waiting == 0 && now >= watched->posted_at.load() + kLookEvery;
   if (std::get<VideoFormat>(watched->format).encoding == Encoding::kH264) {
-    if (has_rested && is_key_frame(picture.bytes)) watched->needs_each_frame = true;
+    if (has_rested && is_key_frame(picture.bytes())) watched->needs_each_frame = true;
     if (!watched->needs_each_frame || watched->waiting >= kMostWaitingH264) return;
   } else if (!has_rested && !(watched->waiting == 0 && watched->is_lost(now))) {
     return;  // A lost one is looked at as often as can be, so that it is soon back.
@@ -166,7 +165,7 @@ void ContentMonitor::look_at(const Camera& camera, const rtp::Picture& picture) 
 void ContentMonitor::listen_to(const Sound& sound, const rtp::Picture& samples) {
   if (const std::shared_ptr<Watched> watched = find_in_use(sound.id)) {
     const std::scoped_lock lock(watched->hearing);
-    watched->find(clock_.now(), watched->judge.hear(samples.frame, sound.format, samples.bytes));
+    watched->find(clock_.now(), watched->judge.hear(samples.frame, sound.format, samples.bytes()));
   }
 }
 
