@@ -192,6 +192,7 @@ class Reader final : public ServiceLoop {
 
   void deliver(Key key, const Picture& picture) {
     const auto [id, use] = key;
+    streams_.at(key).pace.note_whole_frame(arrival_);
     if (use == Use::kSound) {
       const Sound& sound = show().sounds.at(id);
       if (inspector_ != nullptr) inspector_->listen_to(sound, picture);
