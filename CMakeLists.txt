@@ -7,6 +7,8 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 # g++ 12 gives false -Wrestrict warnings when it optimises.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# Boost 1.81's flat_map breaks the aliasing rules, and g++ then loses entries (boostorg/container issue 252).
+add_compile_options(-fno-strict-aliasing)
 # Every x86 processor with AES instructions can count bits, which is otherwise a call into libgcc.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_compile_options(-mpopcnt)
