@@ -63,8 +63,12 @@ TEST(LeastDelay, APathThatDamagesEveryPacketCostsNoFrame) {
 }
 
 TEST(LeastDelay, NoKeyAndNonceCoverTwoPacketsThroughSlicesRepairsAndRestarts) {
-  Scene scene = scene_of(kDelaysMs, 80);
+  Scene scene = scene_of(kDelaysMs, 94);
+  scene.mbps = 120;
+  scene.cameras = 1;
+  scene.video = ", scan = true";
   scene.gateways = 2;
+  scene.operators = "per_minute = 0";
   scene.events = R"({ at_s = 0.5, for_s = 0.01, do = "kill", node = "v1/g1" },
                     { at_s = 1.5, for_s = 0.01, do = "kill", node = "a/r1" })";
   Fabric fabric(scene);
