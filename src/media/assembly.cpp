@@ -1,5 +1,9 @@
 #include "media/assembly.h"
 
+#include <xmmintrin.h>
+
+#include "media/body.h"
+
 namespace framelock {
 
 Assembly::Assembly(std::shared_ptr<Symbols> store, std::size_t bytes, std::uint32_t version)
@@ -34,7 +38,19 @@ bool Assembly::has_enough() const {
 
 void Assembly::rebuild() {
   if (grain_ || !has_enough()) return;
-  if (!restore_data(shape_, held_, symbols_, *store_)) return;
+  SymbolTable plain(symbols_.size());
+  for (std::uint32_t block = 0; block < shape_.blocks; ++block) {
+    if ((first_rows(shape_.data_rows) & ~held_[block]) == 0) continue;
+    std::uint32_t used = 0;
+    for_each_row(held_[block], [&](std::uint32_t row) {
+      if (used++ < shape_.data_rows) plain[shape_.index(row, block)] = symbols_[shape_.index(row, block)];
+    });
+  }
+  open_symbols(plain, store_->symbol_bytes());
+  if (!restore_data(shape_, held_, plain, *store_)) return;
+  for (std::uint32_t index = 0; index < shape_.symbols; ++index) {
+    if (symbols_[index] == nullptr) symbols_[index] = plain[index];
+  }
   for (Rows& rows : held_) rows |= first_rows(shape_.data_rows);
   grain_ = grain_of(shape_.symbols);
 }
@@ -42,6 +58,7 @@ void Assembly::rebuild() {
 GrainPtr Assembly::snapshot() const { return grain_of(symbols_.size()); }
 
 GrainPtr Assembly::grain_of(std::size_t symbols) const {
+  _mm_sfence();
   const auto own = std::span(symbols_).first(symbols);
   return std::make_shared<const Grain>(
       Grain{bytes_, store_->symbol_bytes(), version_, {own.begin(), own.end()}, owners_});

@@ -3,9 +3,12 @@
 namespace framelock {
 namespace {
 
-bool decrypt_with(const SessionCipher& cipher, Bytes packet, std::uint8_t* plain) {
-  return cipher.decrypt(PacketHeader::at(packet.data()).counter, packet.first(sizeof(PacketHeader)),
-                        packet.subspan(sizeof(PacketHeader)), plain);
+bool check_with(const SessionCipher& cipher, Bytes packet, BodyKey& key) {
+  const PacketHeader header = PacketHeader::at(packet.data());
+  key.nonce = header.body_nonce;
+  key.bytes = packet.size() - kPacketOverhead;
+  return cipher.decrypt(header.counter, packet.first(packet.size() - kSealBytes), packet.last(kSealBytes),
+                        key.key.data());
 }
 
 }  // namespace
@@ -37,14 +40,21 @@ const Decryptor::Key* Decryptor::find(const PacketHeader& header) const {
 }
 
 bool Decryptor::decrypt(const PacketRun& run, std::size_t at, std::uint8_t* plain) {
+  BodyKey key;
+  if (!check(run, at, key)) return false;
+  apply_ctr(key.key, key.nonce, run.bytes_of(at).subspan(sizeof(PacketHeader), key.bytes), plain);
+  return true;
+}
+
+bool Decryptor::check(const PacketRun& run, std::size_t at, BodyKey& body_key) {
   const PacketHeader& header = run.header;
   const Key* key = find(header);
   if (key != nullptr) {
-    if (!decrypt_with(key->cipher, run.bytes_of(at), plain)) return false;
+    if (!check_with(key->cipher, run.bytes_of(at), body_key)) return false;
   } else {
     const KeyId id = key_for(header);
     const auto cipher = keyring_.cipher(id, header.sender, Id{}, header.session);
-    if (!cipher || !decrypt_with(*cipher, run.bytes_of(at), plain)) return false;
+    if (!cipher || !check_with(*cipher, run.bytes_of(at), body_key)) return false;
     auto& keys = keys_[header.sender];
     if (keys.size() == kSessionsPerSender) keys.erase(keys.begin());
     key = &keys.emplace_back(Key{header.session, id, *cipher});

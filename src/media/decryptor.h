@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "media/body.h"
 #include "media/packet_run.h"
 #include "wire/keyring.h"
 
@@ -17,6 +18,8 @@ class Decryptor {
   /// Learns which senders have a key that is not their own: the second of twin receivers has the first's.
   void set_show(const Show& show);
 
+  /// Checks a packet's seal, and gives the key of its body.
+  [[nodiscard]] bool check(const PacketRun& run, std::size_t at, BodyKey& body_key);
   /// Writes the payload to `plain`, where it is junk unless this returns true.
   [[nodiscard]] bool decrypt(const PacketRun& run, std::size_t at, std::uint8_t* plain);
   [[nodiscard]] bool decrypt(const Packet& packet, std::uint8_t* plain) {
@@ -24,8 +27,8 @@ class Decryptor {
   }
 
   bool is_authentic(const Packet& packet) {
-    scratch_.resize(std::max(scratch_.size(), packet.bytes.size()));
-    return decrypt(packet, scratch_.data());
+    BodyKey key;
+    return check(PacketRun(packet), 0, key);
   }
   /// Whether its header is, apart from counter and index. That costs nothing if one of its packets has just
   /// been decrypted.
@@ -47,8 +50,7 @@ class Decryptor {
   const Key* find(const PacketHeader& header) const;
 
   Keyring keyring_;
-  boost::container::flat_map<Id, KeyId> shared_keys_;  ///< By sender.
-  Buffer scratch_;
+  boost::container::flat_map<Id, KeyId> shared_keys_;      ///< By sender.
   boost::container::flat_map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
   /// Of the last packet that was authentic. The key is null before the first.
   PacketHeader last_header_;

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "media/body.h"
 #include "media/packet.h"
 #include "wire/keyring.h"
 
@@ -11,7 +12,10 @@ namespace framelock {
 class Encryptor {
  public:
   Encryptor(const Keyring& keyring, Id self, Session session)
-      : keyring_(keyring), self_(self), session_(session) {}
+      : keyring_(keyring),
+        self_(self),
+        session_(session),
+        key_source_(keyring.cipher(keyring.key(), self, self, session).value()) {}
 
   /// Starts a batch whose packets have this header, but for their index. An output's needs its recipient's
   /// key.
@@ -22,6 +26,9 @@ class Encryptor {
   bool suits(KeyId recipient) const { return key_of(header_.kind, own_key(), recipient) == key_; }
   /// All of a batch's payloads are one size.
   void add(std::uint32_t index, Bytes payload);
+  /// The same, with a symbol that may be sealed.
+  void add(std::uint32_t index, const std::uint8_t* symbol, std::size_t payload_bytes,
+           std::size_t symbol_bytes);
   /// It may be sent to every node that it suits, until the next `begin`.
   Batch batch(Path path, const Address& to) const {
     return {path, to, Bytes(bytes_).first(used_), packet_bytes_};
@@ -37,9 +44,15 @@ class Encryptor {
   /// The second of twin receivers has the first's. No source is ever sent under the root key.
   KeyId own_key() const { return keyring_.key() == kRootKey ? edge_key(self_) : keyring_.key(); }
 
+  std::uint8_t* room_for(std::size_t payload_bytes);
+  void seal(std::uint32_t index, const BodyKey& key);
+
   Keyring keyring_;
   Id self_;
   Session session_;
+  SessionCipher key_source_;  ///< Its key stream gives the body keys.
+  std::uint64_t keys_drawn_ = 0;
+  std::optional<BodyKey> body_key_;  ///< Each run has its own, and the nonce counts its packets.
   std::uint64_t counter_ = 0;
   boost::container::flat_map<KeyId, SessionCipher> ciphers_;
 

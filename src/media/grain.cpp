@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstring>
 
+#include "media/body.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -122,7 +123,9 @@ GrainPtr join_layers(const std::vector<GrainPtr>& layers, std::uint32_t salt, bo
   std::size_t used = sizeof list;
   for (const GrainPtr& layer : layers) {
     if (layer->bytes <= joined.symbol_bytes - used) {
-      std::memcpy(first->data() + used, layer->symbols.front(), layer->bytes);
+      const std::uint8_t* symbol = layer->symbols.front();
+      open_symbols({&symbol, 1}, layer->symbol_bytes);
+      std::memcpy(first->data() + used, symbol, layer->bytes);
       used += layer->bytes;
     } else {
       joined.symbols.insert(joined.symbols.end(), layer->symbols.begin(), layer->symbols.end());

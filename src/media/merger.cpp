@@ -91,6 +91,13 @@ FrameSlot* Merger::join_slices(MonoTime now, Scan& scan, FrameSlot* slot) {
 const std::uint8_t* Merger::decrypt_into(Symbols& store, const PacketRun& run, std::size_t at) {
   std::uint8_t* symbol = store.add();
   if (symbol == nullptr) return nullptr;  // The pool counts it.
+  if (keeps_sealed_) {
+    if (BodyKey key; decryptor_.check(run, at, key))
+      return keep_sealed(symbol, pool_->symbol_bytes(), &run.bytes_of(at)[sizeof(PacketHeader)], key);
+    store.undo();
+    counters_.add(Count::kForged);
+    return nullptr;
+  }
   if (run.header.scan != 0 || run.header.frame_bytes > 2 * pool_->symbol_bytes()) store.prefetch_ahead();
   if (!decryptor_.decrypt(run, at, symbol)) {
     store.undo();

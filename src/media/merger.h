@@ -54,8 +54,9 @@ struct Taken {
 
 class Merger {
  public:
-  Merger(std::shared_ptr<SymbolPool> pool, Decryptor& decryptor, Counters& counters)
-      : pool_(std::move(pool)), decryptor_(decryptor), counters_(counters) {}
+  Merger(std::shared_ptr<SymbolPool> pool, Decryptor& decryptor, Counters& counters,
+         bool keeps_sealed = false)
+      : pool_(std::move(pool)), decryptor_(decryptor), counters_(counters), keeps_sealed_(keeps_sealed) {}
 
   /// Takes symbols whose sender may send their flow. Their memory is charged to `account` (media/pool.h).
   Taken take(MonoTime now, const PacketRun& run, FrameWindow window, Id account = {});
@@ -87,6 +88,7 @@ class Merger {
   std::shared_ptr<SymbolPool> pool_;
   Decryptor& decryptor_;
   Counters& counters_;
+  bool keeps_sealed_;
   boost::container::flat_map<Id, Ring> rings_;
   Scans scans_;
 };

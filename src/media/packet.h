@@ -28,7 +28,8 @@ struct PacketHeader {
   std::uint16_t frame_high = 0;
   std::uint32_t frame_low = 0;
   Session session = 0;
-  std::uint64_t counter = 0;  ///< The nonce.
+  std::uint64_t counter : 56 = 0;  ///< The nonce of the seal.
+  std::uint64_t body_nonce : 8 = 0;
   Id sender{};
   Id flow{};
   std::uint32_t index : 24 = 0;  ///< The symbol's place in the frame (media/shape.h).
@@ -43,6 +44,7 @@ struct PacketHeader {
   bool is_in_run_with(PacketHeader other) const {
     other.counter = counter;
     other.index = index;
+    other.body_nonce = body_nonce;
     return *this == other;
   }
   bool operator==(const PacketHeader&) const = default;
@@ -60,8 +62,9 @@ struct PacketHeader {
   }
 };
 
-inline constexpr std::size_t kPacketOverhead = sizeof(PacketHeader) + kTagBytes;
-static_assert(kPacketOverhead == 64);
+inline constexpr std::size_t kSealBytes = sizeof(Cipher::Key) + kTagBytes;
+inline constexpr std::size_t kPacketOverhead = sizeof(PacketHeader) + kSealBytes;
+static_assert(kPacketOverhead == 76);
 
 /// An output holds several cameras' frames and a list of them.
 inline constexpr std::size_t kMaxGrainBytes = (kMaxLayers + 1) * kMaxFrameBytes;

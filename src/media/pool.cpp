@@ -10,9 +10,10 @@
 
 namespace framelock {
 
-SymbolPool::SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes)
+SymbolPool::SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes,
+                       std::size_t trailer_bytes)
     : symbol_bytes_(symbol_bytes),
-      stride_(whole_lines(symbol_bytes)),
+      stride_(whole_lines(symbol_bytes + trailer_bytes)),
       pages_(static_cast<Page>(limit_bytes / page_bytes())),
       mapped_bytes_(limit_bytes + pages_ * sizeof(Page)),
       memory_(static_cast<std::uint8_t*>(mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE,

@@ -35,7 +35,8 @@ class SymbolPool {
   static constexpr std::size_t kPageSymbols = 16;
 
   /// Touches `expected_bytes` now, since first use of a page costs more than a frame can wait.
-  SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes);
+  SymbolPool(std::size_t symbol_bytes, std::size_t expected_bytes, std::size_t limit_bytes,
+             std::size_t trailer_bytes = 0);
   ~SymbolPool();
 
   std::size_t symbol_bytes() const { return symbol_bytes_; }

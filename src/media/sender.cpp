@@ -187,7 +187,10 @@ bool Sender::prepare(Job& job) {
   for (const SymbolGroup& group : job.transmission.groups) {
     for (const std::uint32_t index : group.indexes) rows |= shape.row_of(index);
   }
-  return add_parity(shape, rows, job.symbols, job.parity.emplace(kit_.pool));
+  open_symbols(job.symbols, grain.symbol_bytes);
+  const bool has_parity = add_parity(shape, rows, job.symbols, job.parity.emplace(kit_.pool));
+  std::ranges::copy(grain.symbols, job.symbols.begin());
+  return has_parity;
 }
 
 Sender::Handful Sender::handful() const {
@@ -254,9 +257,12 @@ void Sender::encrypt(const Job& job, std::span<const std::uint32_t> indexes, std
   const std::size_t bytes = payload_bytes(*job.transmission.grain);
   kit_.encryptor.go_on_with(header_of(job.transmission));
   for (std::size_t at = 0; at < count; ++at) {
-    if (at + 2 < indexes.size()) prefetch({job.symbols[indexes[at + 2]], bytes});
-    kit_.encryptor.add(job.transmission.slice_at.value_or(0) + indexes[at],
-                       {job.symbols[indexes[at]], bytes});
+    if (at + 2 < indexes.size()) {
+      const std::uint8_t* ahead = job.symbols[indexes[at + 2]];
+      prefetch({is_sealed(ahead) ? toggle_mark(ahead) : ahead, bytes});
+    }
+    kit_.encryptor.add(job.transmission.slice_at.value_or(0) + indexes[at], job.symbols[indexes[at]], bytes,
+                       job.transmission.grain->symbol_bytes);
   }
 }
 

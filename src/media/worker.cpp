@@ -69,7 +69,8 @@ std::shared_ptr<SymbolPool> make_pool(const Show& show, double expected_bytes) {
   // Memory above what is expected costs nothing until a burst or a new show file calls for it.
   constexpr double kLeastLimit = 2e9;
   return std::make_shared<SymbolPool>(symbol_bytes(show), static_cast<std::size_t>(expected_bytes),
-                                      static_cast<std::size_t>(std::max(4 * expected_bytes, kLeastLimit)));
+                                      static_cast<std::size_t>(std::max(4 * expected_bytes, kLeastLimit)),
+                                      sizeof(BodyKey));
 }
 
 }  // namespace framelock

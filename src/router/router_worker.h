@@ -46,7 +46,7 @@ class RouterWorker final : public MediaWorker {
   LongestWait longest_wait_;
   MonoTime last_read_;
   Duration lag_{};
-  Merger shares_{kit_.pool, kit_.decryptor, kit_.counters};
+  Merger shares_{kit_.pool, kit_.decryptor, kit_.counters, true};
   Relay relay_{kit_, shares_};
   FrameRepair repair_{shares_, shared_.frames, kit_.rate, kit_.index, kit_.workers};
   BacklogGatherer gatherer_{shares_, kit_.rate, kit_.index, kit_.workers};

@@ -5,6 +5,7 @@
 #include <openssl/crypto.h>
 
 #include <cstring>
+#include <optional>
 #include <stdexcept>
 #include <string>
 
@@ -58,10 +59,12 @@ class Gcm final : public Cipher::Engine {
 
   bool decrypt(const Nonce& nonce, Bytes header, Bytes encrypted, Bytes tag, std::uint8_t* plain) override {
     gcm_context_data context;
-    std::array<std::uint8_t, kTagBytes> own{};
+    std::array<std::uint8_t, 16> own{};
     IMB_AES128_GCM_DEC(ipsec(), &key_, &context, plain, encrypted.data(), encrypted.size(), nonce.data(),
-                       header.data(), header.size(), own.data(), own.size());
-    return CRYPTO_memcmp(own.data(), tag.data(), own.size()) == 0;
+                       header.data(), header.size(), own.data(), kTagBytes);
+    std::array<std::uint8_t, 16> given{};
+    std::memcpy(given.data(), tag.data(), kTagBytes);
+    return CRYPTO_memcmp(own.data(), given.data(), own.size()) == 0;
   }
 
  private:
@@ -81,6 +84,8 @@ class Ocb final : public Cipher::Engine {
     gcry_cipher_hd_t opened = nullptr;
     check(gcry_cipher_open(&opened, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0));
     handle_.reset(opened);
+    int tag_bytes = kTagBytes;
+    check(gcry_cipher_ctl(opened, GCRYCTL_SET_TAGLEN, &tag_bytes, sizeof tag_bytes));
     check(gcry_cipher_setkey(opened, key.data(), key.size()));
   }
 
@@ -126,14 +131,35 @@ bool Cipher::decrypt(std::uint64_t counter, Bytes header, Bytes encrypted, std::
                           encrypted.last(kTagBytes), plain);
 }
 
-/// ipsec-mb uses the wide AES instructions only together with AVX-512. libgcrypt needs no more than AVX2.
-Cipher::Mode quickest_mode() {
-  const bool has_wide_aes = (ipsec()->features & IMB_FEATURE_VAES) != 0;
-  return has_wide_aes && ipsec()->used_arch != IMB_ARCH_AVX512 ? Cipher::Mode::kOcb : Cipher::Mode::kGcm;
+void apply_ctr(const Cipher::Key& key, std::uint64_t nonce, Bytes from, std::uint8_t* to) {
+  struct State {
+    std::unique_ptr<IMB_MGR, void (*)(IMB_MGR*)> manager{alloc_mb_mgr(0), free_mb_mgr};
+    std::optional<Cipher::Key> key;
+    alignas(64) std::array<std::uint8_t, 240> schedule{};
+    alignas(64) std::array<std::uint8_t, 240> unused{};
+    IMB_JOB job{};
+    State() { init_mb_mgr_auto(manager.get(), nullptr); }
+  };
+  thread_local State state;
+  if (from.empty()) return;
+  if (state.key != key)
+    IMB_AES_KEYEXP_128(state.manager, key.data(), state.schedule.data(), state.unused.data());
+  state.key = key;
+  const Nonce block = nonce_of(nonce);
+  IMB_JOB& job = state.job;
+  job.enc_keys = state.schedule.data();
+  job.key_len_in_bytes = key.size();
+  job.src = from.data();
+  job.dst = to;
+  job.msg_len_to_cipher_in_bytes = from.size();
+  job.iv = block.data();
+  job.iv_len_in_bytes = kNonceBytes;
+  IMB_SUBMIT_CIPHER_BURST_NOCHECK(state.manager.get(), &job, 1, IMB_CIPHER_CNTR, IMB_DIR_ENCRYPT,
+                                  IMB_KEY_128_BYTES);
 }
 
-void require_cipher() {
-  for (const Cipher::Mode mode : {Cipher::Mode::kGcm, Cipher::Mode::kOcb}) const Cipher tried({}, mode);
-}
+Cipher::Mode quickest_mode() { return Cipher::Mode::kGcm; }
+
+void require_cipher() { const Cipher tried({}); }
 
 }  // namespace framelock

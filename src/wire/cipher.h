@@ -8,7 +8,7 @@
 
 namespace framelock {
 
-inline constexpr std::size_t kTagBytes = 16;
+inline constexpr std::size_t kTagBytes = 12;
 
 /// One key. One thread at a time may use it and its copies.
 class Cipher {
@@ -29,6 +29,9 @@ class Cipher {
  private:
   std::shared_ptr<Engine> engine_;
 };
+
+/// AES-128-CTR, which both encrypts and decrypts. A thread keeps the schedule of its last key.
+void apply_ctr(const Cipher::Key& key, std::uint64_t nonce, Bytes from, std::uint8_t* to);
 
 /// The mode in which this processor encrypts a full packet sooner.
 Cipher::Mode quickest_mode();

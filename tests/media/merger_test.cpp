@@ -201,11 +201,36 @@ TEST_F(Merging, OnlyTheHeaderOfTheLastAuthenticPacketIsBelievedUnread) {
     Buffer forged = packets[0];
     forged[bit / 8] ^= 1 << bit % 8;
     const PacketRun run(*Packet::parse(forged));
-    EXPECT_EQ(decryptor.is_authentic(run),
-              run.header.counter != last.counter || run.header.index != last.index)
+    EXPECT_EQ(decryptor.is_authentic(run), run.header.counter != last.counter ||
+                                               run.header.index != last.index ||
+                                               run.header.body_nonce != last.body_nonce)
         << bit;
     EXPECT_FALSE(decryptor.is_authentic(run[0]));
   }
+}
+
+TEST_F(Merging, ARouterPassesBodiesOnUnopenedAndTheirKeyForgesNothing) {
+  Merger router{std::make_shared<SymbolPool>(kSymbolBytes, 0, 1 << 20, sizeof(BodyKey)), decryptor, counters,
+                true};
+  for (const Buffer& bytes : packets) router.take({}, PacketRun(*Packet::parse(bytes)), window);
+  const GrainPtr grain = router.find(kCamera, 100)->grain();
+  ASSERT_TRUE(std::ranges::all_of(grain->symbols, is_sealed));
+  const auto pass_on = [&](const Bundle& held, KeyId to) {
+    Encryptor encryptor(held, Id{30}, 2);
+    encryptor.begin(PacketHeader::of(PacketKind::kOutput, Id{40}, 100), {}, to);
+    encryptor.add(1, grain->symbols[0], kSymbolBytes, kSymbolBytes);
+    const Bytes packet = encryptor.batch(kLan, {}).bytes;
+    return Buffer(packet.begin(), packet.end());
+  };
+  const Bundle one = Bundle{}.derive(KeyId{50}).value();
+  const Bundle other = Bundle{}.derive(KeyId{51}).value();
+  const Buffer sent = pass_on(Bundle{}, one.key);
+  EXPECT_EQ(std::memcmp(&sent[sizeof(PacketHeader)], &packets[0][sizeof(PacketHeader)], kSymbolBytes), 0);
+  Buffer plain(kSymbolBytes);
+  ASSERT_TRUE(Decryptor(one).decrypt(*Packet::parse(sent), plain.data()));
+  EXPECT_TRUE(std::equal(plain.begin(), plain.end(), original.begin()));
+  EXPECT_FALSE(Decryptor(other).is_authentic(*Packet::parse(sent)));
+  EXPECT_FALSE(Decryptor(other).is_authentic(*Packet::parse(pass_on({other.key, one.secret}, other.key))));
 }
 
 TEST_F(Merging, ACopyIsDroppedBeforeItIsDecrypted) {
