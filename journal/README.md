@@ -137,6 +137,8 @@ The last column names what a later entry has replaced.
 | [fewer-turns](fewer-turns.md) | What fewer and cheaper turns gained, and why a burst's answers come late on a full machine. | |
 | [burst](burst.md) | A burst on a full machine: a core for the disk, slow cuts under strain, and fewer fetches. | |
 | [passes-over-bytes](passes-over-bytes.md) | Why Kestrel repeated frames without AVX-512: the cipher, backlogs, lone workers and the emulator. | |
+| [runs-of-packets](runs-of-packets.md) | Work for each run and not each packet, a pool with no lock, and how near the floor that is. | |
+| [encrypt-once](encrypt-once.md) | Routers that pass bodies on unopened were built, and took more cores. Rings, gathering and splice. | |
 | [goal](goal.md) | Why a burst and a router's death repeated frames: backlogs, the lead's margin, and strain. | |
 | [roofline](roofline.md) | The least that a frame and Kestrel can cost, and what was tried on the gap. | |
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
