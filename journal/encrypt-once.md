@@ -31,7 +31,7 @@ The host kept the EPYC's cores waiting in the first pair, for 442 and 85 s. Both
 GCM took over 400 ns a packet on that EPYC, so it most likely has no AVX-512. There each hop uses OCB, which a seal cannot match.
 
 ## Why
-The wrong guess was that to authenticate costs well under half of GCM. The 87 and 212 ns behind that guess were measured on a busy machine, and the ratio did not hold up.
+The wrong guess was that to authenticate costs well under half of GCM. A first measurement gave 87 and 212 ns, and that ratio did not hold up.
 
 | ns for a packet in cache, on the Xeon | AVX-512 | the library's AVX2 code |
 | --- | --- | --- |

@@ -32,21 +32,23 @@ TEST(Pool, TouchesWhatIsExpectedAndThenGrowsOnlyAsItIsUsed) {
 }
 
 TEST(Pool, GivesNoPageToTwoThreadsAndLosesNone) {
-  constexpr std::size_t kPages = 8;
+  constexpr std::size_t kPages = 16;
   const auto pool = std::make_shared<SymbolPool>(64, 0, kPages * SymbolPool::kPageSymbols * 64);
   std::atomic<int> overwritten = 0;
   const auto use_pool = [&](std::uint8_t mark) {
-    for (std::size_t turn = 0; turn < 20'000; ++turn) {
-      Symbols symbols(pool, Id{mark % 3U});
-      std::vector<std::uint8_t*> own;
-      for (std::uint8_t* symbol = nullptr; own.size() < turn % 50 && (symbol = symbols.add()) != nullptr;)
-        *own.emplace_back(symbol) = mark;
-      overwritten +=
-          std::ranges::all_of(own, [&](const std::uint8_t* symbol) { return *symbol == mark; }) ? 0 : 1;
+    for (int turn = 0; turn < 100'000; ++turn) {
+      // The first goes back first, so the top of the stack returns with another page below it.
+      Symbols second(pool);
+      Symbols first(pool, Id{mark % 3U});
+      const std::array pages{first.add_whole_page(), second.add_whole_page(), second.add_whole_page()};
+      for (const MutableBytes page : pages) std::ranges::fill(page, mark);
+      for (const MutableBytes page : pages) {
+        if (!page.empty() && page.front() != mark) ++overwritten;
+      }
     }
   };
   std::vector<std::jthread> threads;
-  for (std::uint8_t mark = 1; mark <= 4; ++mark) threads.emplace_back(use_pool, mark);
+  for (std::uint8_t mark = 1; mark <= 8; ++mark) threads.emplace_back(use_pool, mark);
   threads.clear();
   EXPECT_EQ(overwritten, 0);
   EXPECT_EQ(pool->used_bytes(), 0);
