@@ -24,11 +24,17 @@ constexpr Duration kWaitBeforeSlate = 500ms;
 ReceiverWorker::ReceiverWorker(Node& node, int index, WorkerCommons& commons, ReceiverShared& shared)
     : MediaWorker(node, index, commons), shared_(shared), merger_(kit_, shared.leases) {}
 
+/// A frame may come at the last moment, and must have been read by its playout.
+Duration ReceiverWorker::longest_holdoff() const {
+  return std::min(MediaWorker::longest_holdoff(), shortest_window_ / 2);
+}
+
 void ReceiverWorker::refresh(MonoTime now) {
   const auto plan = shared_.plan.get();
   if (ShowPtr show = plan->show; show != show_) {
     auto old = std::exchange(feeds_, {});
     in_order_.clear();
+    shortest_window_ = kMaxDelay;
     for (const auto& [id, output] : show->outputs) {
       const Delivery* delivery = output.delivery_to(kit_.self);
       if (delivery == nullptr || plan->workers.at(id) != kit_.index) continue;
@@ -47,6 +53,7 @@ void ReceiverWorker::refresh(MonoTime now) {
         feed.settings.on_show(show, flow);
         feed.last_packets.reset();
         pair_up(*show, feed);
+        shortest_window_ = std::min(shortest_window_, delivery->window);
         longest_wait_ = std::max(longest_wait_, feed.production->longest_delay() + delivery->window);
       }
     }

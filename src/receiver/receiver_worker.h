@@ -62,6 +62,8 @@ class ReceiverWorker final : public MediaWorker {
  public:
   ReceiverWorker(Node& node, int index, WorkerCommons& commons, ReceiverShared& shared);
 
+  Duration longest_holdoff() const override;
+
  private:
   /// One of an output's flows.
   struct Feed {
@@ -130,6 +132,7 @@ class ReceiverWorker final : public MediaWorker {
   std::vector<std::reference_wrapper<Feed>>
       in_order_;             ///< A picture comes before the data that depends on it.
   Duration longest_wait_{};  ///< From capture to handing on.
+  Duration shortest_window_ = kMaxDelay;
   FrameWindow window_;
   OutputMerger merger_;
   LoadControl load_{kit_.decryptor};

@@ -157,7 +157,7 @@ Delivery read_delivery(const Show& show, const Setting& windows, const Output& o
   const Id site = show.nodes.at(receiver).site;
   const Setting window = windows.is_table() ? windows[show.sites.at(site).name] : windows;
   return {.receiver = receiver,
-          .window = window.milliseconds(1ms, kMaxDelay, default_window(show, output, site)),
+          .window = window.milliseconds(200us, kMaxDelay, default_window(show, output, site)),
           .is_window_set = static_cast<bool>(window)};
 }
 
