@@ -1,6 +1,8 @@
 // Which version's settings a receiver uses for each frame of one flow.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "show/show.h"
 
 namespace framelock {
@@ -34,7 +36,7 @@ class FlowSettings {
 
  private:
   KnownSettings known_;
-  std::map<FrameNumber, std::uint32_t> named_;
+  boost::container::flat_map<FrameNumber, std::uint32_t> named_;
   FrameNumber chosen_for_ = 0;
   std::uint32_t chosen_ = 0;
 };

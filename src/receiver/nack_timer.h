@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "show/timeline.h"
 #include "wire/id.h"
@@ -55,8 +55,8 @@ class NackTimer {
     ShowTime first_packet;
     ShowTime last_packet;
   };
-  std::map<FrameNumber, Frame> frames_;
-  std::map<std::pair<FrameNumber, Id>, ShowTime> asked_;
+  boost::container::flat_map<FrameNumber, Frame> frames_;
+  boost::container::flat_map<std::pair<FrameNumber, Id>, ShowTime> asked_;
 };
 
 }  // namespace framelock

@@ -5,20 +5,25 @@
 namespace framelock {
 
 void ReceiptWriter::on_packet(FrameNumber frame, bool is_from_standby) {
-  Frame& known = frames_[frame];
+  const auto [entry, is_new] = frames_.try_emplace(frame);
+  Frame& known = entry->second;
+  if (is_new) known.is_withheld = withholds(frame);
   known.is_from_first |= !is_from_standby;
-  known.has_news = true;
+  known.has_news = known.is_from_first && !known.is_withheld;
+  has_news_ |= known.has_news;
 }
 
-std::vector<Receipt> ReceiptWriter::write(Id flow,
-                                          const std::function<OutputMerger::Whole(FrameNumber)>& whole,
-                                          const std::function<bool(const Grain&)>& is_worth_it) {
-  std::vector<Receipt> receipts;
+ReceiptWriter::Receipts ReceiptWriter::write(Id flow,
+                                             const std::function<OutputMerger::Whole(FrameNumber)>& whole,
+                                             const std::function<bool(const Grain&)>& is_worth_it) {
+  Receipts receipts;
+  has_news_ = false;
   for (auto& [frame, known] : frames_) {
-    if (!known.has_news || !known.is_from_first || withholds(frame)) continue;
+    if (!known.has_news) continue;
     const auto [copy, salt] = whole(frame);
     // A copy may overtake the lease by which it is played, so it is looked at until it counts.
     known.has_news = !copy;
+    has_news_ |= known.has_news;
     if (!copy || known.version == copy->version || !is_worth_it(*copy)) continue;
     known.version = copy->version;
     receipts.push_back({flow, frame, salt});

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "link/beat.h"
 #include "media/keepalive.h"
 #include "media/sound_bundle.h"
@@ -30,16 +32,17 @@ Duration ReceiverWorker::longest_holdoff() const {
 }
 
 void ReceiverWorker::refresh(MonoTime now) {
-  const auto plan = shared_.plan.get();
-  if (ShowPtr show = plan->show; show != show_) {
+  if (!shared_.plan.is_newest(plan_)) plan_ = shared_.plan.get();
+  if (plan_->show != show_) {
+    ShowPtr show = plan_->show;
     auto old = std::exchange(feeds_, {});
     in_order_.clear();
     shortest_window_ = kMaxDelay;
     for (const auto& [id, output] : show->outputs) {
       const Delivery* delivery = output.delivery_to(kit_.self);
-      if (delivery == nullptr || plan->workers.at(id) != kit_.index) continue;
+      if (delivery == nullptr || plan_->workers.at(id) != kit_.index) continue;
       for (const Id flow : output.flows()) {
-        Feed& feed = feeds_[flow] = std::move(old[flow]);
+        Feed& feed = *(feeds_[flow] = old[flow] ? std::move(old[flow]) : std::make_unique<Feed>());
         in_order_.emplace_back(feed);
         feed.id = flow;
         feed.flow = show->output_flows.at(flow);
@@ -47,8 +50,12 @@ void ReceiverWorker::refresh(MonoTime now) {
         feed.production = &show->productions.at(output.production);
         if (feed.next == 0) feed.window = WindowGlide(delivery->window);
         feed.window.head_for(delivery->window, show->rate, feed.next,
-                             plan->windows_from.at(output.production));
+                             plan_->windows_from.at(output.production));
         feed.standby = standby_of(*show, output, kit_.site);
+        feed.is_standby_far = show->nodes.at(feed.standby).site != kit_.site;
+        std::ranges::transform(output.replicas, feed.ways.begin(), [&](Id replica) {
+          return show->usual_delay(show->nodes.at(replica).site, kit_.site);
+        });
         if (!feed.receipts) feed.receipts.emplace(kit_.rate, kit_.host.random());
         feed.settings.on_show(show, flow);
         feed.last_packets.reset();
@@ -62,6 +69,11 @@ void ReceiverWorker::refresh(MonoTime now) {
     next_due_ = {};
   }
   window_ = FrameWindow::around(show_->rate, kit_.timebase.show(now), longest_wait_ + 100ms);
+}
+
+ReceiverWorker::Feed* ReceiverWorker::find_feed(Id flow) const {
+  const auto found = feeds_.find(flow);
+  return found != feeds_.end() ? found->second.get() : nullptr;
 }
 
 void ReceiverWorker::pair_up(const Show& show, Feed& feed) {
@@ -82,7 +94,7 @@ void ReceiverWorker::on_relock() {
   // After a small step back it waits, to keep its frames in order. A long wait would be worse than a jump.
   constexpr Duration kLongestWait = 2s;
   const ShowTime last_poll = kit_.timebase.show(last_poll_);
-  for (auto& [id, feed] : feeds_) {
+  for (Feed& feed : in_order_) {
     // The numbers that a step forward passes over took no time, so they are not frames that were skipped.
     if (feed.next != 0)
       feed.next =
@@ -99,7 +111,7 @@ void ReceiverWorker::on_relock() {
 
 void ReceiverWorker::on_run(MonoTime now, const PacketRun& run) {
   const PacketHeader& header = run.header;
-  Feed* feed = lookup(feeds_, header.flow);
+  Feed* feed = find_feed(header.flow);
   if (feed != nullptr && feed->twin &&
       (header.kind == PacketKind::kTwinNote || header.kind == PacketKind::kWord)) {
     return run.for_each_packet([&](const Packet& packet) {
@@ -171,10 +183,11 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
         hand_on(time, feed);
         if (feed.twin) feed.twin->announce(time, feed.next);
       }
+      feed.receipts->forget_before(feed.next);
       next_due_ = std::min({next_due_, warning_time(feed), hand_on_time(feed)});
     }
     merger_.sweep(window_, [&](Id output, const FrameSlot& slot) {
-      const Feed* feed = lookup(feeds_, output);
+      const Feed* feed = find_feed(output);
       return feed == nullptr || slot.frame < feed->next;
     });
     next_asking_ = time;
@@ -183,9 +196,9 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
   if (time >= next_asking_) {
     next_asking_ = ShowTime::max();
     for (auto& [id, feed] : feeds_) {
-      give_receipts(time, feed);
-      if (time >= feed.next_asking) feed.next_asking = ask_for_missing(time, feed);
-      next_asking_ = std::min(next_asking_, feed.next_asking);
+      if (feed->receipts->has_news()) give_receipts(time, *feed);
+      if (time >= feed->next_asking) feed->next_asking = ask_for_missing(time, *feed);
+      next_asking_ = std::min(next_asking_, feed->next_asking);
     }
   }
   return kit_.timebase.mono(std::min(next_due_, next_asking_));
@@ -206,21 +219,20 @@ LoadControl::Replicas ReceiverWorker::Feed::replicas() const {
 }
 
 void ReceiverWorker::give_receipts(ShowTime now, Feed& feed) {
-  feed.receipts->forget_before(feed.next);
-  const Id site = show_->nodes.at(feed.standby).site;
+  const Duration way = feed.ways[feed.output->replicas[0] == feed.standby ? 0 : 1];
   const auto whole = [&](FrameNumber frame) { return merger_.whole(*feed.output, feed.id, frame); };
   const auto is_worth_it = [&](const Grain& copy) {
     // Twins choose between two makings of a frame by both replicas' words.
     if (feed.twin && may_vary(copy.version)) return false;
-    return site != kit_.site || copy.symbols.size() > kSmallFrameSymbols;
+    return feed.is_standby_far || copy.symbols.size() > kSmallFrameSymbols;
   };
   for (const Receipt& receipt : feed.receipts->write(feed.id, whole, is_worth_it)) {
     const Duration left =
-        feed.production->timeline(kit_.rate, receipt.frame).standby_sends(site != kit_.site) - now;
+        feed.production->timeline(kit_.rate, receipt.frame).standby_sends(feed.is_standby_far) - now;
     if (left <= 0ns) continue;
     shared_.receipts.post({feed.standby, receipt});
     // Otherwise it can wait for the control thread's next beat, and go with others.
-    if (left < 2 * kBeat + show_->usual_delay(site, kit_.site)) kit_.host.port(kControlThread).wake();
+    if (left < 2 * kBeat + way) kit_.host.port(kControlThread).wake();
   }
 }
 
@@ -233,8 +245,9 @@ ShowTime ReceiverWorker::ask_for_missing(ShowTime now, Feed& feed) {
   for (FrameNumber frame = feed.next; frame <= window_.last; ++frame) {
     if (merger_.has_all(*feed.output, feed.id, frame, false)) continue;
     const FrameTimeline timeline = feed.production->timeline(show_->rate, frame);
-    for (const Id replica : feed.output->replicas) {
-      const Duration way = show_->usual_delay(show_->nodes.at(replica).site, kit_.site);
+    for (std::size_t place = 0; place < feed.ways.size(); ++place) {
+      const Id replica = feed.output->replicas[place];
+      const Duration way = feed.ways[place];
       const ShowTime time =
           feed.nacks.when(replica, frame, timeline, show_->rate.period(), way, now, spacing);
       if (time <= now && merger_.has_all(*feed.output, feed.id, frame, true)) break;

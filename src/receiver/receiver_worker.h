@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "media/worker.h"
 #include "receiver/cascade_sender.h"
@@ -73,13 +74,16 @@ class ReceiverWorker final : public MediaWorker {
     const Production* production = nullptr;
     WindowGlide window;
     FrameNumber next = 0;
-    std::set<std::pair<FrameNumber, Id>> markers;  ///< The repeat markers that have come, and from whom.
+    /// The repeat markers that have come, and from whom.
+    boost::container::flat_set<std::pair<FrameNumber, Id>> markers;
     FrameNumber last_picture = 0;
     std::vector<GrainPtr> last_layers;
     GrainPtr slate;  ///< It stands in for those until there has been a picture.
     FrameNumber first_played = 0;
     FlowSettings settings;
     Id standby{};
+    bool is_standby_far = false;
+    std::array<Duration, 2> ways{};  ///< The usual delay from each of the output's replicas.
     std::optional<ReceiptWriter> receipts;
     NackTimer nacks;
     ShowTime next_asking;
@@ -100,6 +104,7 @@ class ReceiverWorker final : public MediaWorker {
   void on_run(MonoTime now, const PacketRun& run) override;
   MonoTime on_poll(MonoTime now) override;
 
+  Feed* find_feed(Id flow) const;
   Duration window_of(const Feed& feed) const { return feed.window.at(kit_.rate, feed.next); }
   ShowTime hand_on_time(const Feed& feed) const;
   /// The next frame, or null if it is not whole.
@@ -127,8 +132,9 @@ class ReceiverWorker final : public MediaWorker {
   ShowTime warning_time(const Feed& feed) const;
 
   ReceiverShared& shared_;
+  std::shared_ptr<const ReceiverPlan> plan_;
   ShowPtr show_;
-  std::map<Id, Feed> feeds_;
+  boost::container::flat_map<Id, std::unique_ptr<Feed>> feeds_;
   std::vector<std::reference_wrapper<Feed>>
       in_order_;             ///< A picture comes before the data that depends on it.
   Duration longest_wait_{};  ///< From capture to handing on.
