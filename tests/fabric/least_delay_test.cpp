@@ -521,7 +521,7 @@ TEST(LeastDelay, TheEndOfAFrameFromARealCameraWaitsForNoneOfItsSlices) {
       slices(Bytes(picture).first(picture.size() * read / reads));
     }
     has_named_frame = false;
-    venue.deliver(camera, frame, picture);
+    venue.deliver_pieces(camera, frame, Pieces(picture));
     fabric.world.run_for(200us);
     EXPECT_TRUE(has_named_frame) << reads;
   }

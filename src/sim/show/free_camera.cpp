@@ -129,9 +129,10 @@ void FreeCamera::deliver(Gateway& gateway, const rtp::Picture& picture) {
                      .excuses = {camera_.id},
                      .recover = 0s});
   }
-  Buffer frame;
-  make_synthetic(pool_, 0, label)->copy_to(frame);
-  dynamic_cast<Venue&>(*gateway.machine.node()).deliver(camera_.id, picture.frame, frame);
+  const GrainPtr frame = make_synthetic(pool_, 0, label);
+  Pieces pieces;
+  frame->for_each_piece([&](Bytes piece) { pieces.add_copy(piece); });
+  dynamic_cast<Venue&>(*gateway.machine.node()).deliver_pieces(camera_.id, picture.frame, pieces);
 }
 
 }  // namespace framelock::sim
