@@ -20,7 +20,7 @@ std::optional<HolderMessage> HeldLeases::hear(LeaseMessage message, std::uint64_
   LeaseHolder& holder = holders_.try_emplace(message.production, random).first->second;
   if (Hold* hold = std::get_if<Hold>(&message.what))
     return HolderMessage{message.production, holder.incarnation(), holder.promise(std::move(*hold))};
-  holder.hear(std::get<Lease>(message.what));
+  if (holder.hear(std::get<Lease>(message.what))) ++revision_;
   if (holder.is_listed()) return std::nullopt;
   return HolderMessage{message.production, holder.incarnation()};
 }

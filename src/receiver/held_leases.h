@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "schedule/lease_holder.h"
@@ -13,6 +14,9 @@ class HeldLeases {
   /// Returns the reply, if one is due. `random` is for a production's first message.
   std::optional<HolderMessage> hear(LeaseMessage message, std::uint64_t random);
 
+  /// It changes whenever a salt that `expected` has given may no longer hold.
+  std::uint64_t revision() const { return revision_; }
+
   // As in LeaseHolder, but they give the salt with which those sources are joined.
 
   std::optional<std::uint32_t> expected(Id production, Id output, FrameNumber frame) const;
@@ -22,6 +26,7 @@ class HeldLeases {
  private:
   mutable std::mutex mutex_;
   std::map<Id, LeaseHolder> holders_;
+  std::atomic<std::uint64_t> revision_ = 0;
 };
 
 }  // namespace framelock

@@ -39,6 +39,13 @@ bool OutputMerger::has_all(const Output& output, Id flow, FrameNumber frame, boo
          nullptr;
 }
 
+bool OutputMerger::is_settled(const Output& output, Id flow, FrameNumber frame) {
+  if (const FrameSlot* slot = committed_.find(flow, frame); slot != nullptr && slot->grain()) return true;
+  if (leased_.newest(flow, frame) == nullptr) return false;
+  const std::optional<std::uint32_t> salt = leases_.expected(output.production, output.id, frame);
+  return salt && leased_.find(flow, frame, salt, false) != nullptr;
+}
+
 OutputMerger::Whole OutputMerger::whole(const Output& output, Id flow, FrameNumber frame) {
   if (const GrainPtr copy = whole_copy(committed_, flow, frame)) return {copy, salt_named_by(*copy)};
   if (leased_.newest(flow, frame) == nullptr) return {};

@@ -24,6 +24,8 @@ class OutputMerger {
   bool has_any(Id output, FrameNumber frame);
   /// Whether there is nothing to ask for. It decodes only if told to, since that is better left until late.
   bool has_all(const Output& output, Id flow, FrameNumber frame, bool may_decode);
+  /// Whether it has all, and will have until the leases are revised.
+  bool is_settled(const Output& output, Id flow, FrameNumber frame);
   struct Whole {
     GrainPtr copy;                      ///< Null if there is none that could be played as things stand.
     std::optional<std::uint32_t> salt;  ///< As in a Receipt.

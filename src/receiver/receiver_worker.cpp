@@ -95,6 +95,7 @@ void ReceiverWorker::on_relock() {
   constexpr Duration kLongestWait = 2s;
   const ShowTime last_poll = kit_.timebase.show(last_poll_);
   for (Feed& feed : in_order_) {
+    feed.settled_until = 0;
     // The numbers that a step forward passes over took no time, so they are not frames that were skipped.
     if (feed.next != 0)
       feed.next =
@@ -242,7 +243,11 @@ ShowTime ReceiverWorker::ask_for_missing(ShowTime now, Feed& feed) {
   if (load_.is_behind(now)) return now + NackTimer::kQuiet;
   const Duration spacing = load_.spacing(now, show_->rate.period());
   ShowTime wake = ShowTime::max();
-  for (FrameNumber frame = feed.next; frame <= window_.last; ++frame) {
+  const std::uint64_t revision = shared_.leases.revision();
+  if (std::exchange(feed.settled_by, revision) != revision) feed.settled_until = 0;
+  feed.settled_until = std::max(feed.settled_until, feed.next);
+  while (merger_.is_settled(*feed.output, feed.id, feed.settled_until)) ++feed.settled_until;
+  for (FrameNumber frame = feed.settled_until; frame <= window_.last; ++frame) {
     if (merger_.has_all(*feed.output, feed.id, frame, false)) continue;
     const FrameTimeline timeline = feed.production->timeline(show_->rate, frame);
     for (std::size_t place = 0; place < feed.ways.size(); ++place) {

@@ -85,6 +85,9 @@ class ReceiverWorker final : public MediaWorker {
     bool is_standby_far = false;
     std::array<Duration, 2> ways{};  ///< The usual delay from each of the output's replicas.
     std::optional<ReceiptWriter> receipts;
+    /// The frames before this need no other look, by that revision of the leases.
+    FrameNumber settled_until = 0;
+    std::uint64_t settled_by = 0;
     NackTimer nacks;
     ShowTime next_asking;
     std::optional<TwinLeg> twin;

@@ -24,10 +24,17 @@ void LeaseHolder::Output::compare(const Shown& told) {
 
 /// What an older lease said up to its tick is final. It is kept, since a router whose file has a shorter
 /// window than this receiver's does not look back far enough.
-void LeaseHolder::Output::renew(const Terms& newer, const Shown& told) {
+bool LeaseHolder::Output::renew(const Terms& newer, const Shown& told) {
   if (newer.tick == terms.tick) compare(told);
-  if (newer.tick <= terms.tick || told.empty()) return;
+  if (newer.tick <= terms.tick || told.empty()) return false;
   const FrameNumber first = told.begin()->first;
+  const auto is_in_both = [&](const auto& cut) {
+    const Sources* const held = shown_at(cuts, cut.first);
+    return held != nullptr && *held == *shown_at(told, cut.first);
+  };
+  const bool only_adds = first <= terms.tick + 1 && newer.tick + newer.reach >= terms.tick + terms.reach &&
+                         std::ranges::all_of(told, is_in_both) &&
+                         std::all_of(cuts.lower_bound(first), cuts.end(), is_in_both);
   cuts.erase(first <= terms.tick + 1 ? cuts.lower_bound(first) : cuts.begin(), cuts.end());
   while (cuts.size() > 1 && std::next(cuts.begin())->first <= newer.tick - kFurthestHold)
     cuts.erase(cuts.begin());
@@ -35,19 +42,23 @@ void LeaseHolder::Output::renew(const Terms& newer, const Shown& told) {
   const bool goes_on = !cuts.empty() && cuts.rbegin()->second == told.begin()->second;
   cuts.insert(std::next(told.begin(), goes_on ? 1 : 0), told.end());
   terms = newer;
+  return !only_adds;
 }
 
-void LeaseHolder::Output::forget_before(FrameNumber tick) {
+bool LeaseHolder::Output::forget_before(FrameNumber tick) {
+  const bool loses_cuts = terms.tick < tick && !cuts.empty();
   if (terms.tick < tick) {
     terms = {tick};
     cuts.clear();
   }
   holds.erase(holds.begin(), holds.upper_bound(terms.tick));
   disputed.erase(disputed.begin(), disputed.lower_bound(tick));
+  return loses_cuts;
 }
 
-void LeaseHolder::hear(const Lease& lease) {
-  if (!is_frame(lease.tick) || !is_frame(lease.reach)) return;
+bool LeaseHolder::hear(const Lease& lease) {
+  if (!is_frame(lease.tick) || !is_frame(lease.reach)) return false;
+  bool revises = generation_ != lease.generation;
   if (std::exchange(generation_, lease.generation) != lease.generation) {
     // The ticks of two generations cannot be compared, so it starts again as someone else.
     incarnation_ += 2;
@@ -55,10 +66,11 @@ void LeaseHolder::hear(const Lease& lease) {
     outputs_.clear();
   }
   const Terms terms{lease.tick, lease.reach, lease.holder};
-  for (const auto& [id, cuts] : lease.cuts) outputs_[id].renew(terms, cuts);
-  if (terms.tick <= newest_.tick) return;
+  for (const auto& [id, cuts] : lease.cuts) revises |= outputs_[id].renew(terms, cuts);
+  if (terms.tick <= newest_.tick) return revises;
   newest_ = terms;
-  for (auto& [id, output] : outputs_) output.forget_before(newest_.tick - kFurthestHold);
+  for (auto& [id, output] : outputs_) revises |= output.forget_before(newest_.tick - kFurthestHold);
+  return revises;
 }
 
 Hold LeaseHolder::promise(Hold hold) {

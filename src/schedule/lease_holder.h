@@ -17,7 +17,8 @@ class LeaseHolder {
   HolderIncarnation incarnation() const { return incarnation_; }
   bool is_listed() const { return newest_.holder == incarnation_; }
 
-  void hear(const Lease& lease);
+  /// Returns whether it may have changed an answer of `expected` that was not null.
+  bool hear(const Lease& lease);
   /// Returns the part of the hold that it promises to keep.
   Hold promise(Hold hold);
 
@@ -46,8 +47,9 @@ class LeaseHolder {
 
     /// With another router's lease of the same tick.
     void compare(const Shown& told);
-    void renew(const Terms& newer, const Shown& told);
-    void forget_before(FrameNumber tick);
+    // These return the same as `hear`.
+    bool renew(const Terms& newer, const Shown& told);
+    bool forget_before(FrameNumber tick);
   };
 
   HolderIncarnation incarnation_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace framelock {
 namespace {
 
@@ -49,6 +51,30 @@ TEST_F(Holder, KeepsWhatWasFinalWhenLeasesLookBackLessFarThanItsWindow) {
   // Frame 105 may have had a cut of which it never heard.
   hear(110, {{kOld, {{106, kClose}}}});
   EXPECT_EQ(holder.play(kOld, 105), nullptr);
+}
+
+TEST(LeaseRevisions, AreToldWheneverAnAnswerChanges) {
+  std::mt19937 random(1);
+  LeaseHolder holder(1);
+  Lease lease;
+  lease.tick = 1000;
+  int calm = 0;
+  for (int step = 0; step < 5000; ++step) {
+    std::map<FrameNumber, Sources> answers;
+    for (FrameNumber frame = lease.tick - 30; frame < lease.tick + 30; ++frame) {
+      if (const Sources* sources = holder.expected(kOld, frame)) answers[frame] = *sources;
+    }
+    const auto rarely = [&] { return random() % 12 == 0; };
+    lease.tick += rarely() ? 9 : 1;
+    lease.reach = rarely() ? 3 : 10;
+    lease.generation += rarely() ? 1 : 0;
+    lease.cuts[kOld] = {{lease.tick - 4, rarely() ? kClose : kWide}};
+    if (rarely()) lease.cuts[kOld][lease.tick + 2] = kClose;
+    if (holder.hear(lease)) continue;
+    ++calm;
+    for (const auto& [frame, sources] : answers) ASSERT_THAT(holder.expected(kOld, frame), Pointee(sources));
+  }
+  EXPECT_GT(calm, 2000);
 }
 
 }  // namespace
