@@ -17,7 +17,7 @@ The last column names what a later entry has replaced.
 | [deadline](deadline.md) | Dealing a frame over the paths that can make its deadline, and hurrying it. | |
 | [less-waiting](less-waiting.md) | The waits that were taken out of the least delay, paths that fail together, and the adviser. | |
 | [slices](slices.md) | Sending a camera's data as it comes, and coding the whole frame as before. | Its twins, by [twins-keep-apart](twins-keep-apart.md), and its 94 ms, by [last-packet-out](last-packet-out.md). |
-| [last-packet-out](last-packet-out.md) | 3 ms lost in the gateway, the window, and why slices cannot pass straight through. | |
+| [last-packet-out](last-packet-out.md) | 3 ms lost in the gateway, the window, 108 ms, and why slices cannot pass straight through. | |
 | [real-routes](real-routes.md) | Spikes and shared outages, the comparison with RIST, and advice that was not clean. | Its adviser, by [less-waiting](less-waiting.md). |
 | [standby](standby.md) | The second replica sends only what the receiver lacks: when it waits, and what that saves. | |
 | [false-congestion](false-congestion.md) | Queues that were not there, and resends that made a real one worse. | One of its signs, by [congestion-machine](congestion-machine.md). |
@@ -111,6 +111,8 @@ The last column names what a later entry has replaced.
 | [rtp-senders](rtp-senders.md) | Who holds a camera, and how an alarm finds the cause. | |
 | [interlace](interlace.md) | Why two fields cross as one picture, and how they are paired. | |
 | [rtp-pacing](rtp-pacing.md) | Keeping to ST 2110-21 when threads wake late, and what is too late to send. | |
+| [rtp-without-copies](rtp-without-copies.md) | Building a frame only if it is sent, sending from the frame, and what Kestrel costs with real RTP. | |
+| [receiver-looks](receiver-looks.md) | A receiver spent its time checking whole frames against their leases, and not in its maps. | |
 | [rtp-at-full-rate](rtp-at-full-rate.md) | Taking in 24 cameras with no loss. | |
 | [proxies](proxies.md) | What a small picture costs from each kind of source. | |
 | [sound](sound.md) | Levels that follow outside the schedule, a fade with no memory, and what small flows cost. | |

@@ -45,3 +45,21 @@ it should have the most. The floor is 89 + 19 = 108 ms.
 
 The default stays at 10 ms. Loopback has no port to queue at, but at a short delay both replicas send just before a frame is due, and each output then takes 1.2 ms of a 10 Gbit/s
 port. The show file does not say how fast that is. Shows also delay outside sound by the stated time to playout, which a new default would move.
+
+## 108 ms
+The camera's last packet leaves it after 19.0 ms, and takes up to 65 on the second path. A replica gives up on a frame 1.5 ms before it is due, and sends nothing in the last 0.5.
+With the least window of 1 ms, that left 2.5 ms for a hop that takes under one on loopback. The same time is worth more as delay.
+
+So a window may now be 0.2 ms, and a receiver lets no packet wait for over half its shortest window. Windows of 6 ms or more are read as before, and no deadline of a router has moved,
+so ordinary delays have the same risk. Giving up later at the router would have won as much, but for every show, and with frames cut off in mid-send. It was not built.
+
+`rtp_show bench/rtp_show/last-packet.toml --delay-ms D --window-ms W`, with seeds 1 to 3, on 8 cores of a busy Xeon:
+
+| | delay | window | repeats of 1,000 | capture to last packet out: median | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `d0140889` | 87.9 (87.8 in the first) | 1 | 60, 6, 9 | 107.9 | 108.0 |
+| now | 87.9 | 1 | 2, 10 (two runs) | 107.9 | 108.1 |
+| now | 88.7 | 0.2 | 0, 0, 0 | 107.9 | 108.1 |
+
+So the window is the whole gain, and the quicker gateway and router show none. Most of the way from 121 ms is settings that the release had too: with a window of 1 ms it had been clean at 112.
+The default window is still 10 ms, which makes this show 117.7. A window of 0.2 needs a port that takes every output's frame in about a millisecond, so 25 Gbit/s for two outputs, and clocks that agree as closely.

@@ -1,0 +1,53 @@
+# Real RTP at both ends
+
+## Problem
+Kestrel's drill has test signals, which cost nothing until they are sent. Real cameras all arrive, wanted or not: 5.05 million packets a second, of which a fifth go on air.
+Adding up smaller runs gave 31 cores for the show, against 12 with test signals. It had never been measured.
+
+A gateway copied each packet into its frame's buffer, copied that into a bare picture, hashed it, and copied it into the pool. A receiver copied each picture out of the pool,
+copied that into payloads, and copied each burst once more.
+
+## The instrument
+`bench/rtp_show` plays a drill's show with cameras and monitors of its own, which share only the RTP header's code with the nodes. Each picture is new, and is compared with the one
+that the acknowledged cuts call for. The cameras are genlocked, and send bursts of 8 that GRO keeps together. Loopback charges a packet's way through the kernel to its sender, so a
+gateway pays less than on a real card, and a receiver more.
+
+Unless it says otherwise, a figure below is from 8 cores of a busy Xeon virtual machine with AVX-512. The show is an eighth of Kestrel: 24 cameras, 5 outputs, one hub.
+
+## The floor
+A small program sent bursts of 8 to six sockets, and read them on another core. Figures are ns a packet, in two runs.
+
+| the reader | every 1 ms | every 4 ms |
+| --- | --- | --- |
+| reads into a buffer in cache, and keeps nothing | 400, 347 | 277, 274 |
+| then `memcpy` to a ring | 672, 640 | 631, 572 |
+| then streaming stores of 16 bytes | 540, 471 | 414, 424 |
+| then streaming stores of 64 bytes | 448, 447 | 369, 373 |
+| reads straight into the ring | 470, 484 | 390, 355 |
+
+| the sender, four runs or more | |
+| --- | --- |
+| from a buffer in cache | 723 to 1,045 |
+| gathers a burst from memory, and sends that | 1,221 to 1,312 |
+| the same, and prefetches the next | 1,106 to 1,249 |
+| gives the kernel 24 pieces | 1,190 to 1,402 |
+
+So 24 cameras cannot cost under 0.23 of a core, or an output under 0.03. For Kestrel that is 1.9 and 1.3 cores.
+
+The guess was that no copy at all would win, at each end. It only draws. Reading straight into a ring would also need room for 64 kB at each message, since GRO's batches have any size,
+and gathered sends would need another kind of batch through every socket and test. Neither was built. Nor was the prefetch, which is within the noise.
+
+## What was built, and each step's gain
+| step | cores of its threads: before | after |
+| --- | --- | --- |
+| A receiver lays out only the payload headers, and gathers each burst from the frame's symbols | 0.26 | 0.18, 0.17 |
+| A gateway streams each payload once into the pool. A picture is views of those, and its worker copies and hashes it when it is first sent. A batch's sender is looked up once | readers 0.98, 0.99; workers 0.28, 0.29 | readers 0.45, 0.44, 0.45; workers 0.34 in each |
+| A reader sleeps up to 5 ms in mid-frame, and wakes when the next frame should end | 0.44, 0.45 | 0.40, 0.39 |
+| A thread's outputs fall in with its quickest. Five outputs of 100 to 300 Mbit/s | 0.16 | 0.15 |
+
+- The packets lie in the pool that the frames had, so `check`'s memory and the pool's limit hold as before. They take 6% more room than symbols.
+- A cold cut pays for building its backlog, about 0.25 ms a frame. Twins hash one frame in each sampling time, and proxies copy only while someone watches.
+- The last step gains almost nothing, though in a test it takes four outputs from 200 wakes a frame to under 75. Threads that wake late were probably serving several outputs already.
+  A fixed grid was dropped on paper: a burst may be only 170 µs late before the bucket loses rate. So a burst goes early and short instead, and no packet leaves further ahead of its turn than before.
+- Cameras that run free end their frames at different times, so their reader wakes more often than these. An input with two legs, little slack or a small socket is read every millisecond, as before.
+- Counting a twin's packets now uses the code that lays them out, so each format lost its second way to count.
