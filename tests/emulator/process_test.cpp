@@ -17,6 +17,7 @@
 #include "impairment/network_model.h"
 #include "io/udp.h"
 #include "time/rate.h"
+#include "wire/quiet.h"
 
 namespace framelock {
 namespace {
@@ -191,6 +192,30 @@ class LinkLayerTest : public EmulatorTest {
   }
 };
 
+TEST_F(LinkLayerTest, AQuietPacketRingsNoDoorbellAndIsReadInItsTurn) {
+  start({.delay = 5ms});
+  const auto control_of = [&](Who who) {
+    const Address bind = address_of(who, 1, false);
+    return UdpSocket(bind, {.layer = layer->under(bind)});
+  };
+  const UdpSocket from = control_of(kVenue);
+  const UdpSocket to = control_of(kRouter);
+  const auto rings_for = [&](std::uint8_t mark, int timeout_ms) {
+    Buffer packet(kPacketBytes, kWireVersion);
+    packet.at(kQuietByteAt) = mark;
+    from.send({1, address_of(kRouter, 1, true), packet, packet.size()});
+    pollfd ready{to.ready_fd(), POLLIN};
+    return poll(&ready, 1, timeout_ms) == 1;
+  };
+  EXPECT_FALSE(rings_for(kQuietMask, 100));
+  EXPECT_TRUE(rings_for(0, 10'000));
+  ReceiveSpace space;
+  std::vector<bool> were_quiet;
+  to.receive(space,
+             [&](const Batch& batch, Duration /*age*/) { were_quiet.push_back(is_quiet(batch.bytes)); });
+  EXPECT_EQ(were_quiet, (std::vector{true, false}));
+}
+
 class EitherForm : public LinkLayerTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
@@ -346,7 +371,8 @@ TEST_P(EitherForm, GivesTwoSendersOnOneLinkTheModelsOwnSeriesOfFates) {
     }
   }
   std::multiset<std::string> heard;
-  for (const Heard& packet : venue.hear(expected.size())) heard.emplace(packet.bytes.begin(), packet.bytes.end());
+  for (const Heard& packet : venue.hear(expected.size()))
+    heard.emplace(packet.bytes.begin(), packet.bytes.end());
   EXPECT_TRUE(heard == expected);
 }
 

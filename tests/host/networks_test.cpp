@@ -3,6 +3,7 @@
 
 #include "io/interfaces.h"
 #include "io/process_host.h"
+#include "io/quiet_socket.h"
 #include "link/packet.h"
 #include "link/rig.h"
 #include "support/own_network.h"
@@ -43,6 +44,26 @@ TEST(Networks, ABatchOverTheMtuIsFragmentedUnlessThatIsForbidden) {
     ASSERT_TRUE(UdpSocket(Address{}).send(batch));
     EXPECT_EQ(senders(monitor, 3).size(), 3);
     EXPECT_FALSE(UdpSocket(Address{}, {.dont_fragment = true}).send(batch));
+  });
+}
+
+TEST(Networks, OnlyQuietPacketsGoToTheQuietSocketAndItsPortStaysTaken) {
+  in_own_network([] {
+    const Address port = at("127.0.0.1:7000");
+    const UdpSocket first(port);
+    const UdpSocket quiet = open_quiet_socket(first, port, {});
+    EXPECT_THROW(UdpSocket{port}, std::system_error);
+    const UdpSocket caller(at("127.0.0.1:9000"));
+    for (const int version : {int{kWireVersion}, kWireVersion + 1}) {
+      for (const int fill : {0x7f, 0x80}) {
+        for (const std::size_t bytes : {kQuietByteAt, kQuietByteAt + 1}) {
+          Buffer packet(bytes, fill);
+          packet.front() = version;
+          caller.send({kLan, port, packet, bytes});
+          EXPECT_EQ(senders(is_quiet(packet) ? quiet : first, 1).size(), 1);
+        }
+      }
+    }
   });
 }
 

@@ -1,4 +1,5 @@
 // What is spent on messages and probes that can wait, and that saving it loses nothing.
+#include "link/beat.h"
 #include "link/path_watch.h"
 #include "link/rig.h"
 
@@ -93,11 +94,41 @@ TEST_F(Routine, AFloodOfMessagesOfEverySizeComesInOrderInPacketsThatFitAnyPath) 
   EXPECT_LE(largest, 1200);
 }
 
+TEST_F(Routine, QuietMessagesBringNoTurnAndComeWithinASlowBeat) {
+  start("london/r1");
+  const auto turns_with = [&](Haste haste) {
+    node("v1").turns = 0;
+    for (int time = 0; time < 100; ++time) {
+      send(kRouter, "v1", Topic::kSubscriptions, {}, haste);
+      world.run_for(10ms);
+    }
+    world.run_for(80ms + kSlowBeat);
+    EXPECT_EQ(std::exchange(node("v1").inbox, {}).size(), 100);
+    return node("v1").turns;
+  };
+  world.run_for(30s);  // Its clock settles.
+  EXPECT_LT(turns_with(Haste::kQuiet), 40);
+  EXPECT_LT(turns_with(Haste::kSureAndQuiet), 40);
+  EXPECT_GT(turns_with(Haste::kUrgent), 100);
+}
+
 TEST_F(Routine, ASteadyLinkIsCheapAndShowsADeadPathWithinTwoSeconds) {
   world.run_for(10s);
   EXPECT_LT(packets, 4 * 25);
   world.impair({.kind = NetworkEvent::Kind::kCut, .site = id_of("v1"), .paths = {4}});
   EXPECT_LT(world.run_until([&] { return !link("v1", kRouter).paths[4].up; }, 5s), 2s);
+}
+
+TEST(Probes, OfManyActiveLinksShareTurnsAndBringNoneWhereTheyArrive) {
+  Rig rig;
+  rig.start_site();
+  for (const auto& [id, config] : rig.show->nodes) {
+    if (config.role == Role::kRouter) rig.node("v1").active.push_back(id);
+  }
+  rig.world.run_for(20s);
+  rig.node("v1").turns = 0;
+  rig.world.run_for(1s);
+  EXPECT_LE(rig.node("v1").turns, 1s / kActivePace + 2 * (1s / 100ms) + 5);  // Its clock's, and the rig's.
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ class BareNode final : public Node {
   std::vector<Id> steady;
   std::vector<Id> active;
   std::vector<Message> inbox;
+  int turns = 0;
 
  private:
   struct IdleWorker final : Actor {
@@ -28,6 +29,7 @@ class BareNode final : public Node {
   void on_message(MonoTime /*now*/, const Message& message) override { inbox.push_back(message); }
   void on_status(MonoTime /*now*/, Status& /*status*/) override {}
   MonoTime on_poll(MonoTime now) override {
+    ++turns;
     if (now < keep_at_) return keep_at_;
     for (const Id peer : idle) keep(now, peer, Attention::kIdle);
     for (const Id peer : steady) keep(now, peer, Attention::kSteady);

@@ -42,6 +42,19 @@ TEST(Rate, FrameToTimeAndBackIsExact) {
   }));
 }
 
+TEST(Rate, AgreesWithArithmeticOf128Bits) {
+  EXPECT_TRUE(rc::check([](std::int64_t any) {
+    const Rate rate = *rc::gen::element(any_rate(), Rate{1'000'000, 999'999}, Rate{999'999, 4167});
+    const __int128_t ns = any / 2;
+    const __int128_t second = rate.seconds * 1'000'000'000;
+    const FrameNumber frame = rate.frame_at(ShowTime(Duration(any / 2)));
+    RC_ASSERT((frame * second <= ns * rate.frames && ns * rate.frames < (frame + 1) * second));
+    const __int128_t excess =
+        __int128_t{rate.capture(frame).time_since_epoch().count()} * rate.frames - frame * second;
+    RC_ASSERT((excess >= 0 && excess < rate.frames));
+  }));
+}
+
 TEST(Rate, FractionalPeriodsDoNotAccumulateError) {
   const Rate rate{60000, 1001};
   const FrameNumber frame = rate.frame_at(kToday);
