@@ -167,8 +167,11 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
     run.has_time = probe.has_time;
   }
   // The probe may have asked for an answer sooner than planned.
-  const auto due = way.watch.due(arrival.now, peer.wanted(arrival.now));
-  if (due && (*due <= arrival.now || *due + kBeat < timers_[peer.timer].due)) poll_soon(arrival.now, peer);
+  const Pace wanted = peer.wanted(arrival.now);
+  if (const auto due = way.watch.due(arrival.now, wanted);
+      due && (way.watch.is_owed() ||
+              beat_for(*due, arrival.path, way.watch.pace(arrival.now, wanted)) < timers_[peer.timer].due))
+    poll_soon(arrival.now, peer);
   if (exchange && probe.clock && &run == peer.main_run(arrival.now)) {
     owner_.hear_clock(*peer.config, run.stamp.session, arrival.path, *exchange, *probe.clock);
   }

@@ -34,6 +34,7 @@ class PathWatch {
 
   /// The next probe has news, and is due at once.
   void owe_probe() { owed_ = true; }
+  bool is_owed() const { return owed_; }
 
   MonoTime deadline() const { return deadline_; }
   bool hearing(MonoTime now) const { return now < deadline_; }
