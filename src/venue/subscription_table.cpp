@@ -267,7 +267,8 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   round_trip = std::clamp<Duration>(round_trip, 40ms, 200ms);
   auto loads = monitor_.loads(now, site);
   if (const auto rested = hub.controller.rested_path()) loads.at(*rested) = {};
-  const Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  congestion.have_narrowed = monitor_.have_narrowed(now, site);
   hub.controller.update(now, congestion, demand, round_trip);
   if (!hub.controller.may_resend(true) || monitor_.is_crowded(now, site) || hub.has_limits ||
       hub.controller.state() == State::kLean)
@@ -366,6 +367,8 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
                   subscribers_of(*subscriber, subscription),
                   subscribers_.at(subscriber->id).subscriptions.out_of_reach, subscriber->site};
   order.has_room = hubs_[subscriber->site].controller.has_room_to_spare();
+  // A production's only router in a hub is the first for that hub's receivers.
+  order.route.first_replica = order.subscribers.size() == 1 ? subscriber->id : subscription.first_replica;
   const std::vector<Id> reached = order.route.peers();
   std::erase_if(order.subscribers, [&](Id node) { return std::ranges::count(reached, node) == 0; });
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
