@@ -2,15 +2,47 @@
 
 #include <boost/pfr/core.hpp>
 
+#include <bit>
 #include "wire/codec.h"
 
 namespace framelock {
 namespace {
 
+/// A change to either word alone always changes the result. This is SplitMix64's finaliser.
+std::uint64_t mix(std::uint64_t hash, std::uint64_t word) {
+  hash = std::rotl(hash, 29) * 0x9e3779b97f4a7c15 + word;
+  hash = (hash ^ hash >> 30) * 0xbf58476d1ce4e5b9;
+  hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
+  return hash ^ hash >> 31;
+}
+
+/// Of all that `encode` would write. So a member that is zero counts for nothing, and a release may add one.
+template <class T>
+std::uint64_t hash_of(const T& value) {
+  std::uint64_t hash = 0;
+  if constexpr (codec::Varint<T>) {
+    hash = codec::to_varint(value);
+  } else if constexpr (std::is_same_v<T, double>) {
+    hash = value != 0 ? std::bit_cast<std::uint64_t>(value) : 0;
+  } else if constexpr (codec::ByteString<T>) {
+    hash = value != T{} ? XXH3_64bits(value.data(), value.size()) : 0;
+  } else if constexpr (codec::List<T>) {
+    for (const auto& item : value) hash = mix(~hash, hash_of(item));
+  } else if constexpr (codec::kIs<T, std::optional>) {
+    hash = value ? mix(1, hash_of(*value)) : 0;
+  } else if constexpr (codec::kIs<T, std::variant>) {
+    hash = mix(value.index() + 1, std::visit([](const auto& held) { return hash_of(held); }, value));
+  } else {
+    codec::for_each_member(value, [&](codec::Tag tag, const auto& member) {
+      if (const std::uint64_t part = hash_of(member); part != 0) hash += mix(tag, part);
+    });
+  }
+  return hash;
+}
+
 template <class T>
 void fold(std::uint64_t& hash, const T& value) {
-  const Bytes bytes = encode_briefly(value);
-  hash = XXH64(bytes.data(), bytes.size(), hash);
+  hash = mix(~hash, hash_of(value));
 }
 
 template <class Iterator>
