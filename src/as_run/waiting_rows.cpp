@@ -13,7 +13,9 @@ constexpr std::size_t kMaxRows = 50'000;
 /// One step of the schedules' file, which is half the room that the log leaves to it.
 constexpr std::size_t kMaxBytes = 8 << 20;
 /// The newest record is written again for each turn's rows, so this bounds that work.
-constexpr std::size_t kRowsOfASheet = 100;
+constexpr std::size_t kRowsOfASheet = 16;
+/// Rows that are piling up share their names more widely, so that more fit.
+constexpr std::size_t kRowsOfAPiledSheet = 100;
 constexpr std::string_view kPrefix = "as-run/waiting/";
 
 std::string name_of(std::uint64_t sheet) { return fmt::format("{}{:020}", kPrefix, sheet); }
@@ -145,7 +147,8 @@ void WaitingRows::add(AsRun row) {
   Sheet& sheet = sheets_.back();
   sheet.rows.push_back(row);
   sheet.has_changed = true;
-  sheet.is_closed = sheet.rows.size() == kRowsOfASheet;
+  sheet.is_closed =
+      sheet.rows.size() >= (rows_.rows().size() < kMaxAsRunPage ? kRowsOfASheet : kRowsOfAPiledSheet);
   rows_.add(std::move(row));
 }
 
