@@ -50,42 +50,43 @@ void tidy(std::vector<Subscription>& subscriptions) {
   std::ranges::sort(subscriptions, {}, [](const Subscription& subscription) {
     return std::pair(kind(subscription), subscription.first);
   });
-  std::vector<Subscription> joined;
+  std::size_t kept = 0;
   for (const Subscription& subscription : subscriptions) {
-    if (!joined.empty() && kind(joined.back()) == kind(subscription) &&
-        subscription.first <= joined.back().last + 1) {
-      joined.back().last = std::max(joined.back().last, subscription.last);
+    Subscription* last = kept > 0 ? &subscriptions[kept - 1] : nullptr;
+    if (last != nullptr && kind(*last) == kind(subscription) && subscription.first <= last->last + 1) {
+      last->last = std::max(last->last, subscription.last);
     } else {
-      joined.push_back(subscription);
+      subscriptions[kept++] = subscription;
     }
   }
-  subscriptions = std::move(joined);
+  subscriptions.resize(kept);
 }
 
 void Subscriber::ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_venue,
                      const std::vector<Id>& out_of_reach) {
   const bool same_reach = std::exchange(out_of_reach_, out_of_reach) == out_of_reach;
   const FrameNumber soon = node_.show().rate.frame_at(node_.timebase().show(now) + kSoon);
-  std::map<Id, std::vector<Subscription>> by_gateway;
-  for (const auto& entry : asked_) by_gateway.try_emplace(entry.first);
-  for (auto& entry : by_venue) {
-    tidy(entry.second);
-    for (const Id gateway : node_.show().sites.at(entry.first).gateways)
-      std::ranges::copy(entry.second, std::back_inserter(by_gateway[gateway]));
-  }
-  for (auto& [venue, subscriptions] : by_gateway) {
-    Asked& asked = asked_[venue];
-    if (same_reach && subscriptions == asked.subscriptions) continue;
+  const auto replace = [&](Id gateway, Asked& asked, const std::vector<Subscription>& subscriptions) {
+    if (same_reach && subscriptions == asked.subscriptions) return;
     const bool is_urgent = !same_reach || first_changed_frame(asked.subscriptions, subscriptions) <= soon;
-    asked.subscriptions = std::move(subscriptions);
+    asked.subscriptions = subscriptions;
     const bool is_one_of_many = now - std::exchange(asked.changed, now) < kSubscriptionRepeat;
     if (is_urgent) {
       asked.urged = now;
-      tell(now, venue, asked);
+      tell(now, gateway, asked);
     } else if (!is_one_of_many) {
       asked.next = std::min(asked.next, beat_after(now));
       next_ = std::min(next_, asked.next);
     }
+  };
+  for (auto& [venue, subscriptions] : by_venue) {
+    tidy(subscriptions);
+    for (const Id gateway : node_.show().sites.at(venue).gateways)
+      std::ranges::copy(subscriptions, std::back_inserter(asked_[gateway].gathered));
+  }
+  for (auto& [gateway, asked] : asked_) {
+    replace(gateway, asked, asked.gathered);
+    asked.gathered.clear();
   }
 }
 

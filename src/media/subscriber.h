@@ -36,6 +36,7 @@ class Subscriber {
     MonoTime changed;
     MonoTime urged;  ///< The last change that could not wait.
     MonoTime next;
+    std::vector<Subscription> gathered;  ///< Within `ask`, from each of the gateway's venues.
   };
   struct Heard {
     SourceStatus source_status;

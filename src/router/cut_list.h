@@ -24,6 +24,7 @@ struct Cut {
   const Show& settings_of(Id flow, const Show& newest) const {
     return settings && settings->output_flows.contains(flow) ? *settings : newest;
   }
+  bool operator==(const Cut&) const = default;
 };
 
 /// A camera that may be cut to, from this frame on.

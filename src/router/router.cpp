@@ -25,6 +25,13 @@ bool has_replica_at(const Show& show, const Production& production, Id site) {
   });
 }
 
+bool has_same_cuts(const CutList& before, const CutList& after, Id output) {
+  if (before.outputs == after.outputs) return true;
+  const OutputCuts* was = lookup(*before.outputs, output);
+  const OutputCuts* is = lookup(*after.outputs, output);
+  return was != nullptr && is != nullptr && was->cuts == is->cuts;
+}
+
 /// Its share of all that comes to its hub, protection included, and the whole of what it airs.
 double expected_bytes(const Show& show, const NodeConfig& router) {
   double bytes = 0;
@@ -123,7 +130,7 @@ MonoTime Router::on_poll(MonoTime now) {
   const bool has_new_cuts = has_changed && follow_schedule(now);
   const bool is_due = now >= next_survey_;
   if (is_due) survey(now);
-  if (is_due || has_new_cuts) make_plan(now);
+  if (is_due || has_new_cuts) make_plan(now, is_due);
   if (has_changed && !shared_.plan.get()->routes.empty()) workers_.wake();
   for (const Nack& nack : shared_.resends.take()) {
     const Flow* flow = lookup(show().flows, nack.flow);
@@ -229,16 +236,26 @@ void Router::survey(MonoTime now) {
   }
 }
 
-void Router::make_plan(MonoTime now) {
+void Router::make_plan(MonoTime now, bool has_surveyed) {
   if (!timebase().locked) return;
 
   std::erase_if(merges_until_, [&](const auto& entry) { return entry.second < now; });
   RouterPlan plan{shared_show(), hold_, productions_.cut_lists(), routes_};
   plan.workers = output_workers_.at(self().id);
+  const auto last = shared_.plan.get();
+  plan.needs.reserve(last->needs.size());
   for (const auto& [id, cut_list] : plan.cut_lists) {
     const Production& production = show().productions.at(id);
     if (!is_replica(show(), production, self().id)) continue;
-    for (const Id output : production.outputs) plan_output(now, show().outputs.at(output), cut_list, plan);
+    const CutList* before = has_surveyed ? nullptr : lookup(last->cut_lists, id);
+    for (const Id output : production.outputs) {
+      if (before != nullptr && has_same_cuts(*before, cut_list, output)) {
+        std::ranges::copy_if(last->needs, std::back_inserter(plan.needs),
+                             [&](const Need& need) { return need.output == output; });
+      } else {
+        plan_output(now, show().outputs.at(output), cut_list, plan);
+      }
+    }
     plan_carried(now, production, plan);
     plan_backlogs(production, cut_list, plan);
   }
@@ -246,7 +263,6 @@ void Router::make_plan(MonoTime now) {
   in_hand_.forget_before(oldest);
   std::erase_if(backlog_ends_, [&](const auto& end) { return end.second < oldest; });
 
-  const auto last = shared_.plan.get();
   if (auto lost = out_of_reach(now); now >= next_asking_ || lost != subscriber_.out_of_reach())
     ask_venues(now, lost);
 

@@ -50,7 +50,8 @@ class Router final : public Node, private CameraOutlook {
   bool follow_schedule(MonoTime now);
   void survey(MonoTime now);
   std::vector<Route> lay_routes(MonoTime now, const Output& output);
-  void make_plan(MonoTime now);
+  /// Between surveys, an output whose cuts are the same keeps its needs.
+  void make_plan(MonoTime now, bool has_surveyed);
   void ask_venues(MonoTime now, const std::vector<Id>& out_of_reach);
   void plan_output(MonoTime now, const Output& output, const CutList& cut_list, RouterPlan& plan);
   bool is_fenced(MonoTime now, Id output, const NodeConfig& receiver);

@@ -29,6 +29,8 @@ std::span<const Id> sources_at(const OutputCuts& cuts, FrameNumber frame) {
 }  // namespace
 
 void RouterLoad::rank(MonoTime now, const CutLists& cut_lists) {
+  if (now < next_ranking_ && !admission_.limit() && shed_outputs_.empty()) return;
+  next_ranking_ = now + kSubscriptionRepeat;
   const Show& show = node_.show();
   const FrameNumber present = frame_at(now);
   Places places;

@@ -15,7 +15,8 @@ class RouterLoad {
 
   RouterLoad(Node& node, Subscriber& subscriber) : node_(node), subscriber_(subscriber) {}
 
-  /// Ranks the cameras that are wanted on air. Call it before venues are asked for them.
+  /// Ranks the cameras that are wanted on air. Call it before venues are asked for them. While nothing is
+  /// shed, a burst of calls is served by one, and a camera that has no rank yet comes first.
   void rank(MonoTime now, const CutLists& cut_lists);
   void note(const SendOutcome& outcome);
   void update(MonoTime now, std::vector<WorkerLoad> workers, const CutLists& cut_lists);
@@ -34,6 +35,7 @@ class RouterLoad {
   Subscriber& subscriber_;
   Admission admission_;
   std::map<Id, Id> shed_outputs_;  ///< Of those that it makes, each with the camera that it lacks.
+  MonoTime next_ranking_ = MonoTime::min();
   Duration air_lost_{};
   Duration round_trip_{};  ///< To the farthest venue that it has on air.
 };
