@@ -91,7 +91,7 @@ void Publisher::take_show(MonoTime now) {
   for (const auto& [id, node] : node_.show().nodes) {
     if (node.role == Role::kDesk) node_.keep(now, id, Attention::kIdle);
   }
-  plan_for(now, 0);
+  plan_afresh(now);
 }
 
 void Publisher::take_message(MonoTime now, const Message& message) {
@@ -102,7 +102,7 @@ void Publisher::take_message(MonoTime now, const Message& message) {
       plan_for(now, *first);
   } else if (message.topic == Topic::kReceiverReport) {
     // To wait for the next beat would let another frame into the queue.
-    if (monitor_.on_report(now, message)) plan_for(now, 0);
+    if (monitor_.on_report(now, message)) plan_afresh(now);
   } else if (message.topic == Topic::kTwinNews) {
     on_twin_news(now, message);
   } else if (message.topic == Topic::kNack) {
@@ -118,7 +118,12 @@ void Publisher::on_twin_news(MonoTime now, const Message& message) {
   if (!news || !node_.show().twin_of(node_.self().id)) return;
   const bool has_changed = twin_.take(now, node_.show().nodes.at(message.from), std::move(*news));
   streams_.hear(twin_.standing(now, node_.timebase().show(now)), twin_.status().streams);
-  if (twin_.distrust(streams_.where_twin_falls_short()) || has_changed) plan_for(now, 0);
+  if (twin_.distrust(streams_.where_twin_falls_short()) || has_changed) plan_afresh(now);
+}
+
+void Publisher::plan_afresh(MonoTime now) {
+  next_fresh_plan_ = now;
+  plan_for(now, 0);
 }
 
 /// In a burst, one plan serves all the changes that can wait for the next beat.
@@ -140,20 +145,24 @@ MonoTime Publisher::follow_plan(MonoTime now) {
   subscriptions_.wake_late(now, now - due);
   monitor_.collect(now);
   const auto is_overloaded = [&](const auto& worker) { return worker->is_overloaded(now); };
-  if (monitor_.take_unrest() || now >= next_plan_ || !subscriptions_.are_orders_current(now) ||
-      std::ranges::any_of(workers_.workers, is_overloaded))
-    make_plan(now);
+  const bool afresh = monitor_.take_unrest() || now >= next_fresh_plan_ ||
+                      !subscriptions_.are_orders_current(now) ||
+                      std::ranges::any_of(workers_.workers, is_overloaded);
+  if (afresh || now >= next_plan_) make_plan(now, afresh);
   announce_sources(now);
   next_look_ = subscriptions_.watches_closely() ? beat_after(now) : kNever;
   return std::min(next_plan_, next_look_);
 }
 
-void Publisher::make_plan(MonoTime now) {
-  subscriptions_.note_load(now, workers_.loads(now), workers_.sum(Count::kFramesTooLate));
-  publish_plan(subscriptions_.orders(now));
+void Publisher::make_plan(MonoTime now, bool afresh) {
+  if (afresh) {
+    subscriptions_.note_load(now, workers_.loads(now), workers_.sum(Count::kFramesTooLate));
+    next_fresh_plan_ = node_.slow_beat_after(now);
+  }
+  publish_plan(subscriptions_.orders(now, afresh));
   if (is_new_by(now)) workers_.wake();  // Otherwise they take up the plan at the next capture.
   first_new_ = kForever;
-  next_plan_ = node_.slow_beat_after(now);
+  next_plan_ = next_fresh_plan_;
 }
 
 void Publisher::publish_plan(std::map<Id, std::vector<SendOrder>> orders) {

@@ -45,7 +45,8 @@ class Publisher : public Intake {
   void on_twin_news(MonoTime now, const Message& message);
   void plan_for(MonoTime now, FrameNumber first_new);
   bool is_new_by(MonoTime time) const;
-  void make_plan(MonoTime now);
+  void plan_afresh(MonoTime now);
+  void make_plan(MonoTime now, bool afresh);
   void publish_plan(std::map<Id, std::vector<SendOrder>> orders);
   void announce_sources(MonoTime now);
   double loss_to_routers(MonoTime now);
@@ -69,6 +70,7 @@ class Publisher : public Intake {
 
   FrameNumber first_new_ = kForever;  ///< The earliest that is wanted, and not yet in the plan.
   MonoTime next_plan_;
+  MonoTime next_fresh_plan_;     ///< Until then, a plan changes only what hubs have asked for anew.
   MonoTime next_look_ = kNever;  ///< At whether the plan still holds.
   MonoTime hurried_;  ///< The last plan that could not wait. The next is a quick beat later at the soonest.
   MonoTime next_announcement_;

@@ -53,7 +53,8 @@ std::optional<FrameNumber> SubscriptionTable::take(MonoTime now, Id subscriber, 
   if (subscriptions.out_of_reach != subscribed.subscriptions.out_of_reach ||
       subscriptions.limit != subscribed.subscriptions.limit)
     changed = 0;
-  subscribed = {std::move(subscriptions), now};
+  subscribed = {std::move(subscriptions), now, node_.show().nodes.at(subscriber).site};
+  if (changed) hubs_[subscribed.site].has_new_requests = true;
   node_.keep(now, subscriber, Attention::kSteady);
   return changed;
 }
@@ -72,61 +73,80 @@ void SubscriptionTable::note_load(MonoTime now, std::vector<WorkerLoad> workers,
   const auto is_idle_and_sent = [](const FlowClaim& claim) {
     return claim.is_sent && claim.rank.priority != Priority::kOnAir;
   };
-  if (std::ranges::none_of(claims_, is_idle_and_sent)) air_lost_ += lost * period;
+  if (lost > 0 && std::ranges::none_of(claims(), is_idle_and_sent)) air_lost_ += lost * period;
   // Frames that a worker has been given stay with it until they are too late.
-  admission_.update(now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims_; }});
+  admission_.update(now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims(); }});
 }
 
-std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now) {
+std::vector<FlowClaim> SubscriptionTable::claims() const {
+  std::vector<FlowClaim> all;
+  for (const auto& [site, hub] : hubs_) all.insert(all.end(), hub.claims.begin(), hub.claims.end());
+  return all;
+}
+
+std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now, bool afresh) {
   const Show& show = node_.show();
-  std::erase_if(subscribers_, [&](const auto& entry) {
-    return now - entry.second.heard > kSubscriptionLapse || !show.nodes.contains(entry.first);
-  });
-  watched_.clear();
-  is_calm_ = !admission_.limit() && !show.twin_of(node_.self().id);
-  claims_.clear();
+  afresh |= std::erase_if(subscribers_, [&](const auto& entry) {
+              return now - entry.second.heard > kSubscriptionLapse || !show.nodes.contains(entry.first);
+            }) > 0;
+  if (afresh) {
+    watched_.clear();
+    is_calm_ = !admission_.limit() && !show.twin_of(node_.self().id);
+  }
   std::map<Id, std::vector<Request>> by_hub;
-  for (const auto& entry : hubs_) by_hub.try_emplace(entry.first);
+  for (auto& [site, hub] : hubs_) {
+    if (std::exchange(hub.has_new_requests, false) || afresh) by_hub.try_emplace(site);
+  }
   for (const auto& [id, subscribed] : subscribers_) {
+    std::vector<Request>* requests = lookup(by_hub, subscribed.site);
+    if (requests == nullptr) continue;
     const NodeConfig& subscriber = show.nodes.at(id);
     const bool is_stopped = has_stopped(now, subscriber, subscribed);
     if (is_stopped) watched_.add(now, id);
     is_calm_ &= !is_stopped;
     for (const Subscription& subscription : subscribed.subscriptions.subscriptions) {
       if (is_stopped && is_stood_in_for(now, id, subscription.production)) continue;
-      if (show.flows.contains(subscription.flow))
-        by_hub[subscriber.site].push_back({&subscriber, subscription});
+      if (show.flows.contains(subscription.flow)) requests->push_back({&subscriber, subscription});
     }
   }
+  for (auto& [site, requests] : by_hub) plan_hub(now, site, std::move(requests));
 
-  const FrameNumber horizon =
-      node_.timebase().locked ? show.rate.frame_at(node_.timebase().show(now) + kOrderAhead) : kForever;
   std::map<Id, std::vector<SendOrder>> orders;
-  for (auto& [site, requests] : by_hub) {
-    admit(now, site, requests);
-    std::erase_if(requests, [&](const Request& request) { return request.subscription.first > horizon; });
-    std::map<Id, Audience> audiences;
-    for (const auto& [subscriber, subscription] : requests) {
-      Audience& audience = audiences[subscription.flow];
-      for (const Id node : subscribers_of(*subscriber, subscription)) audience.nodes.insert(node);
-      audience.is_carried |= subscription.priority == Priority::kCarried;
-    }
-    const Request* last = nullptr;
-    for (const Request& request : requests) {
-      // A hub's replicas ask alike, and one order serves them all.
-      if (last != nullptr && last->subscription == request.subscription &&
-          request.subscriber->role == Role::kRouter &&
-          subscribers_.at(last->subscriber->id).subscriptions.out_of_reach ==
-              subscribers_.at(request.subscriber->id).subscriptions.out_of_reach)
-        continue;
-      last = &request;
-      orders[request.subscription.flow].push_back(
-          order_for(now, request, audiences.at(request.subscription.flow)));
+  for (const auto& [site, hub] : hubs_) {
+    for (const SendOrder& order : hub.orders) {
+      std::vector<SendOrder>& list = orders[order.subscription.flow];
+      const auto delay_of = [](const SendOrder& each) { return each.subscription.delay; };
+      list.insert(std::ranges::upper_bound(list, delay_of(order), {}, delay_of), order);
     }
   }
-  for (auto& [flow, list] : orders)
-    std::ranges::stable_sort(list, {}, [](const SendOrder& order) { return order.subscription.delay; });
   return orders;
+}
+
+void SubscriptionTable::plan_hub(MonoTime now, Id site, std::vector<Request> requests) {
+  const FrameNumber horizon = node_.timebase().locked
+                                  ? node_.show().rate.frame_at(node_.timebase().show(now) + kOrderAhead)
+                                  : kForever;
+  Hub& hub = hubs_.at(site);
+  hub.orders.clear();
+  admit(now, site, requests);
+  std::erase_if(requests, [&](const Request& request) { return request.subscription.first > horizon; });
+  std::map<Id, Audience> audiences;
+  for (const auto& [subscriber, subscription] : requests) {
+    Audience& audience = audiences[subscription.flow];
+    for (const Id node : subscribers_of(*subscriber, subscription)) audience.nodes.insert(node);
+    audience.is_carried |= subscription.priority == Priority::kCarried;
+  }
+  const Request* last = nullptr;
+  for (const Request& request : requests) {
+    // A hub's replicas ask alike, and one order serves them all.
+    if (last != nullptr && last->subscription == request.subscription &&
+        request.subscriber->role == Role::kRouter &&
+        subscribers_.at(last->subscriber->id).subscriptions.out_of_reach ==
+            subscribers_.at(request.subscriber->id).subscriptions.out_of_reach)
+      continue;
+    last = &request;
+    hub.orders.push_back(order_for(now, request, audiences.at(request.subscription.flow)));
+  }
 }
 
 /// A router that neither answers nor asks, while another in its hub answers. One that still asks can fetch
@@ -179,7 +199,8 @@ bool SubscriptionTable::is_beyond_limits(MonoTime now, const Request& request, R
 }
 
 /// Returns those of one hub's `requests` that the machines have no room for, and notes the claims of all.
-std::vector<SubscriptionTable::Request> SubscriptionTable::take_out_excess(MonoTime now, FrameNumber present,
+std::vector<SubscriptionTable::Request> SubscriptionTable::take_out_excess(MonoTime now, Hub& hub,
+                                                                           FrameNumber present,
                                                                            std::vector<Request>& requests) {
   const Show& show = node_.show();
   std::map<Id, FlowClaim> claims;
@@ -193,7 +214,8 @@ std::vector<SubscriptionTable::Request> SubscriptionTable::take_out_excess(MonoT
     claim.rank = std::min(claim.rank, rank);
     claim.is_sent = claim.is_sent || !is_beyond_limits(now, request, rank);
   }
-  for (const auto& [flow, claim] : claims) claims_.push_back(claim);
+  hub.claims.clear();
+  for (const auto& [flow, claim] : claims) hub.claims.push_back(claim);
 
   std::vector<Request> excess;
   std::erase_if(requests, [&](const Request& request) {
@@ -236,7 +258,7 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   Hub& hub = hubs_[site];
   hub.has_limits = std::ranges::any_of(
       requests, [&](const Request& request) { return is_beyond_limits(now, request, {Priority::kBacklog}); });
-  const std::vector<Request> excess = take_out_excess(now, present, requests);
+  const std::vector<Request> excess = take_out_excess(now, hub, present, requests);
   std::map<Id, double> load_with;  // For each flow, the idle load once it and those before it are sent.
   CongestionController::Demand demand;
   Duration round_trip{};
@@ -285,7 +307,7 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   });
   is_calm_ &= congestion.clear_paths == congestion.paths && hub.controller.state() == State::kOpen &&
               hub.controller.has_room_to_spare() && !hub.has_limits && hub.shed_until.empty() &&
-              backlogs.empty();
+              std::ranges::all_of(backlogs, [&](Id camera) { return hub.backlogs.admits(camera); });
   // A flow resumes with its next frame. Sending those that it missed would fill the path again.
   for (auto& [subscriber, subscription] : requests) {
     const FrameNumber* first = lookup(hub.resumes_at, subscription.flow);

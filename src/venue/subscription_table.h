@@ -28,7 +28,8 @@ class SubscriptionTable {
 
   /// Forgets askers that have fallen silent. A router that has stopped is passed over sooner, since its
   /// frames would load its neighbours just when they have its work to do.
-  std::map<Id, std::vector<SendOrder>> orders(MonoTime now);
+  /// Unless it is `afresh`, a hub whose requests are the same keeps its orders.
+  std::map<Id, std::vector<SendOrder>> orders(MonoTime now, bool afresh);
   /// The way to resend part of a frame, if the subscriber still wants it and there is room.
   std::optional<SendOrder> resend_order(MonoTime now, Id subscriber, const Nack& nack);
 
@@ -46,6 +47,7 @@ class SubscriptionTable {
   struct Subscribed {
     Subscriptions subscriptions;
     MonoTime heard;
+    Id site{};
   };
   struct Request {
     const NodeConfig* subscriber;
@@ -68,14 +70,21 @@ class SubscriptionTable {
     std::map<Id, FrameNumber> resumes_at;
     std::set<Id> off_air;     ///< Flows that are shed, though it wants them on air.
     bool has_limits = false;  ///< Some of its requests meet a machine's limit.
+
+    bool has_new_requests = true;
+    std::vector<SendOrder> orders;
+    std::vector<FlowClaim> claims;  ///< Of those: one for each flow.
   };
 
   bool has_stopped(MonoTime now, const NodeConfig& subscriber, const Subscribed& subscribed);
   bool is_stood_in_for(MonoTime now, Id router, Id production) const;
+  std::vector<FlowClaim> claims() const;
+  void plan_hub(MonoTime now, Id site, std::vector<Request> requests);
   void admit(MonoTime now, Id site, std::vector<Request>& requests);
   Rank rank_of(const Request& request) const;
   bool is_beyond_limits(MonoTime now, const Request& request, Rank rank) const;
-  std::vector<Request> take_out_excess(MonoTime now, FrameNumber present, std::vector<Request>& requests);
+  std::vector<Request> take_out_excess(MonoTime now, Hub& hub, FrameNumber present,
+                                       std::vector<Request>& requests);
   static void hold_back(Hub& hub, const std::vector<Request>& excess, FrameNumber present,
                         FrameNumber oldest_due);
   std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
@@ -95,7 +104,6 @@ class SubscriptionTable {
   std::map<Id, Hub> hubs_;
   RiskCache risks_;
   Admission admission_;
-  std::vector<FlowClaim> claims_;  ///< Of the last orders: one for each flow and hub.
   std::uint64_t frames_too_late_ = 0;
   Duration air_lost_{};
   WatchedLinks watched_{node_};
