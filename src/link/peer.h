@@ -5,8 +5,8 @@
 #include <deque>
 #include <system_error>
 
-#include <boost/container/flat_map.hpp>
 #include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include "link/path_watch.h"
 #include "link/reassembly.h"
 #include "link/replay_window.h"
@@ -101,7 +101,7 @@ struct Peer {
 
   std::size_t timer = 0;  ///< Its place among the mesh's.
   /// Counted apart, so that each topic takes every path.
-  boost::container::flat_map<Topic, std::size_t> routine_messages;
+  boost::unordered_flat_map<Topic, std::size_t> routine_messages;
   MonoTime hello_at = MonoTime::min();
   std::array<Stamp, kMaxPaths + 1> challenged{};  ///< Which run was last challenged on each path, and when.
   std::vector<Outgoing> outbox;                   ///< The short messages of this turn.

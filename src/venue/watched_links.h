@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "node/node.h"
 
@@ -42,7 +42,7 @@ class WatchedLinks {
   static Planned planned_by(const PathHealth& path) { return {path.up, path.was_just_up(), path.way()}; }
 
   Node& node_;
-  boost::container::flat_map<Id, std::array<Planned, kMaxPaths + 1>> links_;
+  boost::unordered_flat_map<Id, std::array<Planned, kMaxPaths + 1>> links_;
 };
 
 }  // namespace framelock
