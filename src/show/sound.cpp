@@ -36,6 +36,9 @@ void add_sound(Draft& draft, const Setting& table, const Setting& venue, Sound s
   Show& show = draft.show;
   sound.format = table ? read_format(table["format"]) : test_format(draft);
   if (table["rtp"]) sound.rtp = read_rtp_input(draft, table, venue, like_picture(camera, sound.format));
+  ContentWatch inherited = read_content_watch(venue["watch"], draft.watch);
+  if (camera != nullptr) inherited = camera->watch;
+  sound.watch = read_content_watch(table["watch"], inherited);
   const bool is_asked_for = table["test_tone"].flag(false);
   if (sound.rtp && is_asked_for) table["test_tone"].fail("a sound with `rtp` cannot also be a test tone");
   const bool follows_test_picture = camera != nullptr && !format_of(*camera);
@@ -190,7 +193,8 @@ void read_output_sound(Draft& draft, const Setting& table, const Setting& produc
     sound.fail(fmt::format("an output may have at most {} sound levels", kMaxSoundLevels));
   const std::vector<Setting> tables = sound.list();
   for (const Setting& each : tables) output.sound.push_back(read_level(draft, each, venues, output));
-  if (!sound && draft.sound_channels > 0) output.sound.push_back({.format = test_format(draft)});
+  if (!sound && !output.is_iso && draft.sound_channels > 0)
+    output.sound.push_back({.format = test_format(draft)});
   for (std::size_t index = 0; index < output.sound.size(); ++index) {
     SoundLevel& level = output.sound[index];
     const std::string part = fmt::format("/sound{}", index + 1);
