@@ -11,6 +11,7 @@ UdpSocket open_quiet_socket(const UdpSocket& first, const Address& bind, UdpOpti
   const int on = 1;
   checked(setsockopt(first.fd(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on), "SO_REUSEPORT");
   options.joins_port = true;
+  options.layer = nullptr;
   UdpSocket second(bind, options);
   // As is_quiet. It gives a socket's number, in the order of binding. A packet that is too short gives 0.
   std::array<sock_filter, 6> steps{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),

@@ -79,8 +79,7 @@ void SocketPort::start(Node& node, std::function<void(std::exception_ptr)> on_fa
 void SocketPort::open(PathSocket& path) const {
   path.quiet.reset();
   path.socket.emplace(path.bind, path.options);
-  if (thread_index_ == kControlThread && !path.options.layer)
-    path.quiet = open_quiet_socket(*path.socket, path.bind, path.options);
+  if (thread_index_ == kControlThread) path.quiet = open_quiet_socket(*path.socket, path.bind, path.options);
 }
 
 void SocketPort::watch(Path path) {
@@ -102,19 +101,22 @@ std::size_t SocketPort::read(Path path, const UdpSocket& socket) {
   });
 }
 
+void SocketPort::drain(Path path, const UdpSocket& socket) {
+  for (std::size_t packets = 0; packets < kFloodPackets; packets += ReceiveSpace::kBatches) {
+    if (read(path, socket) < ReceiveSpace::kBatches) return;
+  }
+  flooded_until_ = clock_.now() + kFloodLasts;
+}
+
 /// They come first in a turn, so that nothing is judged by a link whose probes have yet to be read.
 void SocketPort::read_quiet_packets() {
   if (thread_index_ != kControlThread || std::exchange(has_read_quiet_packets_, true)) return;
-  for (std::size_t number = 0; number < paths_.size(); ++number) {
-    const PathSocket& path = paths_[number];
-    const std::optional<UdpSocket>& socket = path.options.layer ? path.socket : path.quiet;
-    std::size_t packets = 0;
-    for (bool has_more = socket.has_value(); has_more && packets < kFloodPackets;) {
-      const std::size_t more = read(static_cast<Path>(number), *socket);
-      has_more = more >= ReceiveSpace::kBatches;
-      packets += more;
-    }
-    if (packets >= kFloodPackets) flooded_until_ = clock_.now() + kFloodLasts;
+  for (Path number = 0; const PathSocket& path : paths_) {
+    if (path.quiet) drain(number, *path.quiet);
+    // A drill's layer keeps them itself. The empty socket is read all the same, so that the drill pays for
+    // that.
+    if (path.quiet && path.options.layer) drain(number, *path.socket);
+    ++number;
   }
 }
 

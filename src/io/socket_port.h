@@ -42,8 +42,7 @@ class SocketPort final : public Port {
     Address bind;  ///< Not set on a path that the node lacks.
     UdpOptions options;
     std::optional<UdpSocket> socket;
-    std::optional<UdpSocket>
-        quiet;  ///< A control thread's, unless a layer keeps such packets from waking it.
+    std::optional<UdpSocket> quiet;  ///< Only a control thread has one.
 
     int error = ENODEV;                    ///< Why it has none.
     std::optional<SourceChooser> sources;  ///< For a wildcard that peers call.
@@ -56,6 +55,7 @@ class SocketPort final : public Port {
   void open(PathSocket& path) const;
   void watch(Path path);
   std::size_t read(Path path, const UdpSocket& socket);
+  void drain(Path path, const UdpSocket& socket);
   void read_quiet_packets();
   MonoTime poll(MonoTime now);
   void follow_interfaces(MonoTime now);
