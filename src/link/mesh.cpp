@@ -48,7 +48,7 @@ void Mesh::describe(Peer& peer, const NodeConfig* config) {
   if (config == nullptr) return;
   const auto key = key_between(self, *config);
   if (!key) return;
-  peer.cipher = keyring_.cipher(*key, self_, config->id, session_);
+  if (!peer.cipher || peer.key != *key) peer.cipher = keyring_.cipher(*key, self_, config->id, session_);
   if (!peer.cipher) return;
 
   peer.config = config;

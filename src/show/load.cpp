@@ -128,11 +128,12 @@ std::map<Id, double> output_rates(const Show& show) {
 }
 
 WorkerPlacement place_outputs(const Show& show, const NodeConfig& node, const WorkerPlacement& before) {
+  FastestCameras fastest(show);
   std::vector<Load> loads;
   for (const auto& [id, output] : show.outputs) {
-    if (output.delivery_to(node.id) != nullptr) loads.push_back({id, output_mbps(show, output)});
+    if (output.delivery_to(node.id) != nullptr) loads.push_back({id, fastest.on_every_layer(output)});
     if (std::ranges::count(output.replicas, node.id) > 0)
-      loads.push_back({id, output_mbps(show, output) * static_cast<double>(output.deliveries.size())});
+      loads.push_back({id, fastest.on_every_layer(output) * static_cast<double>(output.deliveries.size())});
   }
   return place_on_workers(std::move(loads), node.workers, before);
 }
