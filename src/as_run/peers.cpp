@@ -8,6 +8,9 @@ constexpr Duration kRetry = 500ms;
 constexpr Duration kGiveUp = 2s;
 constexpr Duration kShortestRest = 1s;
 constexpr Duration kLongestRest = 30s;
+/// Of a round of visits to routers that hold none of its logs.
+constexpr Duration kTimeForEachVisit = 250ms;
+constexpr std::size_t kVisitsAtOnce = 12;
 
 }  // namespace
 
@@ -31,6 +34,11 @@ bool LogPeers::take_answer(MonoTime now, Id router, std::uint64_t number, LogInd
   if (peer == nullptr || peer->asking == 0 || peer->asking != number) return false;
   end_visit(now, router, *peer);
   peer->was_heard = true;
+  // In a large show, all routers would otherwise ask each other at the same moments.
+  if (index.holdings.volumes.empty() && peers_.size() > kVisitsAtOnce) {
+    peer->rest = std::clamp(kTimeForEachVisit * std::ssize(peers_), peer->rest, kLongestRest);
+    peer->due = now + peer->rest / 2 + Duration(number % (peer->rest.count() / 2));
+  }
   indexes_[router] = std::move(index);
   return true;
 }
