@@ -196,6 +196,7 @@ TEST_F(PagesOfAnOperator, KeepBothSavesOfAPageFromTheTwoSidesOfABreak) {
   edit({{{"Goals", {Id{7}}}}});
   up_ = kLondon;
   edit({kGoals});
+  run(100ms);  // The break takes what is still on its way to Madrid too.
   up_ = kMadrid;
   edit({{{"Goals", {Id{3}}}}});
   up_ = all_routers();
