@@ -163,6 +163,7 @@ class Member {
   MonoTime vote(MonoTime now, const Conditions& conditions);
   Conditions lenient_conditions(MonoTime now, Conditions conditions, SettlingLead& lead) const;
   void close(MonoTime now, FrameNumber closing, const Conditions& conditions);
+  bool is_being_passed_over(MonoTime now, FrameNumber closing, const Conditions& conditions);
   void raise_horizon(MonoTime now, FrameNumber closing);
   MonoTime give_up(int owner, MonoTime now, const Conditions& conditions);
   MonoTime contest(MonoTime now, const Conditions& conditions);
@@ -215,6 +216,8 @@ class Member {
   bool has_unfit_partner_ = false;  ///< It is stalled beside one router, and they could not start alone.
   std::optional<Nomination> nomination_;
   FrameNumber claim_offered_ = kNoTick;
+  FrameNumber last_closed_ = kNoTick;
+  FrameNumber all_were_late_ = kNoTick;  ///< The last tick that it closed late, and yet before either peer.
   std::pair<FrameNumber, std::uint64_t> unanswered_{};  ///< A tick, and the count of commands after it.
   Horizons horizons_;
   SettlingLead lead_for_giving_up_;

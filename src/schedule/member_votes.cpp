@@ -40,12 +40,25 @@ Conditions Member::lenient_conditions(MonoTime now, Conditions conditions, Settl
   return conditions;
 }
 
-void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditions) {
-  // While its slots are being given up, a batch would only be lost, and an empty slot needs no ballot.
+/// While its slots are being given up, a batch would only be lost, and an empty slot needs no ballot. But
+/// routers that stood still together give up on each other, which says nothing once they are on time again.
+bool Member::is_being_passed_over(MonoTime now, FrameNumber closing, const Conditions& conditions) {
+  const bool is_late = now > conditions.closes(closing) + kGiveUpAfter / 2;
+  const auto is_later = [&](int peer) {
+    return votes_from(peer, now) <= closing && peers_[peer].standing.closing < closing;
+  };
+  if (std::exchange(last_closed_, closing) != closing && is_late &&
+      std::ranges::all_of(peers_of(self_), is_later))
+    all_were_late_ = closing;
+  if (!is_late && slots_.last_passed_over() == all_were_late_) return false;
   const Duration hop = std::max(std::ranges::max(hops_.waits()), nearest_voter(now));
+  return slots_.last_passed_over() >= closing - conditions.rate.frames_in(2 * hop);
+}
+
+void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditions) {
   // The slow router of the three would also judge cameras by its own slow way to their venues.
   const auto [one, other] = peers_of(self_);
-  const bool on_time = slots_.last_passed_over() < closing - conditions.rate.frames_in(2 * hop) &&
+  const bool on_time = !is_being_passed_over(now, closing, conditions) &&
                        !(hops_.is_beyond_limit(one) && hops_.is_beyond_limit(other));
   // A batch needs only one peer. The other may give up on every slot early, by another clock or delay.
   const auto waits = [&](int member) {

@@ -170,10 +170,13 @@ TEST(Leases, RoutersThatKeepWaitingForCoresMakeSlowCutsUntilThatEnds) {
 }
 
 TEST(Leases, StrainedRoutersStillMakeAQuickCutForATakeThatAcceptsNoOther) {
-  StrainedStudio studio;
-  studio.strain_for(300ms);
-  const FrameNumber frame = studio.leaving_in(40ms);
-  EXPECT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck);
+  for (Duration phase = 0ms; phase < 20ms; phase += 1ms) {
+    StrainedStudio studio;
+    studio.world.run_for(phase);
+    studio.strain_for(300ms);
+    const FrameNumber frame = studio.leaving_in(40ms);
+    EXPECT_EQ(studio.press(Take{to(2), frame, frame, true}).result, Result::kAck) << to_ms(phase);
+  }
 }
 
 TEST(Leases, OneStallOfTheRoutersSlowsNoCut) {
