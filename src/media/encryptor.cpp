@@ -11,15 +11,17 @@ void Encryptor::begin(const PacketHeader& header, ShowTime now, KeyId recipient)
   if (cipher_ == nullptr)
     cipher_ = &ciphers_.emplace(key_, keyring_.cipher(key_, self_, Id{}, session_).value()).first->second;
   header_.sent_us = stamp_us(now);
+  header_.dealt_to = header.dealt_to;
   go_on_with(header);
   used_ = 0;
 }
 
 void Encryptor::go_on_with(const PacketHeader& header) {
-  const std::uint32_t sent_us = std::exchange(header_, header).sent_us;
+  const PacketHeader batch = std::exchange(header_, header);
   header_.sender = self_;
   header_.session = session_;
-  header_.sent_us = sent_us;
+  header_.sent_us = batch.sent_us;
+  header_.dealt_to = batch.dealt_to;
 }
 
 void Encryptor::add(std::uint32_t index, Bytes payload) {

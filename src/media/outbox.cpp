@@ -2,8 +2,7 @@
 
 namespace framelock {
 
-void Outbox::add(const Lane& lane) {
-  const Batch batch = kit_.encryptor.batch(lane.path, lane.address);
+void Outbox::add(const Lane& lane, const Batch& batch) {
   const auto used = std::span(sacks_).first(used_);
   const std::size_t at =
       std::ranges::find_if(used,

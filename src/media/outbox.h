@@ -12,7 +12,9 @@ class Outbox {
   explicit Outbox(WorkerKit& kit) : kit_(kit) {}
 
   /// Copies the encryptor's batch. All that go to other sites in one flush must bear the same time.
-  void add(const Lane& lane);
+  void add(const Lane& lane) { add(lane, kit_.encryptor.batch(lane.path, lane.address)); }
+  /// Or these packets.
+  void add(const Lane& lane, const Batch& batch);
   void flush();
 
  private:

@@ -28,7 +28,9 @@ struct PacketHeader {
   std::uint16_t frame_high = 0;
   std::uint32_t frame_low = 0;
   Session session = 0;
-  std::uint64_t counter = 0;  ///< The nonce.
+  std::uint64_t counter : 56 = 0;  ///< The nonce.
+  /// If a source's symbol goes to several routers of a hub, the `holder_bit` of each. Otherwise 0.
+  std::uint64_t dealt_to : 8 = 0;
   Id sender{};
   Id flow{};
   std::uint32_t index : 24 = 0;  ///< The symbol's place in the frame (media/shape.h).

@@ -1,5 +1,6 @@
 #include "media/route.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <numeric>
 
@@ -58,6 +59,30 @@ void keep_apart(Route& route, Crossing& crossing, Duration time_left) {
 }
 
 }  // namespace
+
+std::uint8_t holder_bit(const Show& show, Id router) {
+  const NodeConfig* node = lookup(show.nodes, router);
+  if (node == nullptr) return 0;
+  const std::vector<Id>& routers = show.sites.at(node->site).routers;
+  return 1U << (std::ranges::find(routers, router) - routers.begin()) % 8;
+}
+
+std::uint8_t dealt_to(const Show& show, std::span<const Lane> lanes) {
+  if (std::ranges::adjacent_find(lanes, std::not_equal_to{}, &Lane::peer) == lanes.end()) return 0;
+  std::uint8_t routers = 0;
+  boost::container::small_vector<const NodeConfig*, 16> peers;
+  for (const Lane& lane : lanes) {
+    if (const NodeConfig* peer = lookup(show.nodes, lane.peer)) peers.push_back(peer);
+  }
+  // One packet may serve several hubs, and a router that is alone in its own says nothing of another's.
+  for (const NodeConfig* peer : peers) {
+    const auto is_neighbour = [&](const NodeConfig* other) {
+      return other != peer && other->site == peer->site;
+    };
+    if (std::ranges::any_of(peers, is_neighbour)) routers |= holder_bit(show, peer->id);
+  }
+  return routers;
+}
 
 Paths paths_of_twin(Part part, std::span<const Duration> usual_ways) {
   std::vector<Path> by_speed(usual_ways.size());

@@ -34,6 +34,11 @@ struct Lane {
   }
 };
 
+/// Stands for a router in a set of its hub's. Beyond eight they share bits, which may cost a fetch.
+std::uint8_t holder_bit(const Show& show, Id router);
+/// As in PacketHeader, for a symbol that goes down all these lanes.
+std::uint8_t dealt_to(const Show& show, std::span<const Lane> lanes);
+
 /// A node that is to get a share of a copy, and the state of the paths to it.
 struct PeerLink {
   const NodeConfig* peer = nullptr;

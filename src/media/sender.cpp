@@ -272,7 +272,9 @@ std::size_t Sender::send_batch(Job& job, ShowTime now, bool is_paced) {
 
   for (const Lane& lane : group.lanes) {
     if (&lane == &group.lanes.front() || !kit_.encryptor.suits(lane.key)) {
-      kit_.encryptor.begin(header_of(transmission), transmission.stamp.value_or(now), lane.key);
+      PacketHeader header = header_of(transmission);
+      if (header.kind == PacketKind::kSource) header.dealt_to = dealt_to(*kit_.show, group.lanes);
+      kit_.encryptor.begin(header, transmission.stamp.value_or(now), lane.key);
       // A queue that overflows drops the end of a batch.
       if (!riding.empty()) encrypt(*job.rider, riding, riding.size());
       encrypt(job, std::span(group.indexes).subspan(job.offset), count);
