@@ -18,10 +18,15 @@ std::vector<SymbolGroup> deal(std::span<const Route* const> routes, const Grain&
 Duration spacing_of(Rate rate, const std::vector<SymbolGroup>& groups, const Grain& picture) {
   constexpr double kMostCopiesInPeriod = 5;
   constexpr double kMostCopies = 4;
-  boost::container::small_flat_map<Id, std::size_t, 4> packets;  // By receiver.
+  using Sent = std::pair<Id, std::size_t>;  // A receiver, and its packets.
+  boost::container::small_vector<Sent, 4> sent;
   std::size_t most = 0;
   for (const SymbolGroup& group : groups) {
-    for (const Lane& lane : group.lanes) most = std::max(most, packets[lane.peer] += group.indexes.size());
+    for (const Lane& lane : group.lanes) {
+      auto own = std::ranges::find(sent, lane.peer, &Sent::first);
+      if (own == sent.end()) own = sent.insert(own, Sent(lane.peer, 0));
+      most = std::max(most, own->second += group.indexes.size());
+    }
   }
   const double copies = static_cast<double>(most) / static_cast<double>(picture.symbols.size());
   return std::max(FrameTimeline::router_pacing(rate),
@@ -38,6 +43,11 @@ SendOutcome detailed(SendOutcome outcome, FrameNumber frame, const Cut& cut,
 }
 
 }  // namespace
+
+GrainPtr OutputSender::Frame::copy_for(Id receiver) const {
+  const auto copy = std::ranges::find(copies, receiver, &Copy::receiver);
+  return copy != copies.end() ? copy->picture : nullptr;
+}
 
 std::optional<SendResult> OutputSender::Frame::result() const {
   if (!copies.empty()) return SendResult::kPicture;
@@ -130,18 +140,18 @@ void OutputSender::pass_due_frames(ShowTime now, Stream& stream) {
   FrameNumber present = output.production->first_due_from(kit_.rate, now);
   if (output.timeline(present).last_packet() <= now) ++present;
   FrameNumber missed = present - stream.oldest;
-  auto past = stream.frames.begin();
-  for (; past != stream.frames.end() && past->first < present; ++past) {
-    Frame& frame = past->second;
+  for (auto& past : stream.frames) {
+    if (past.frame >= present) break;
+    Frame& frame = past.value;
     // It may have rested since before its receipt came.
     frame.is_spared |= !frame.is_done && std::ranges::any_of(*output.routes, [&](const Route& route) {
-      return shared_.receipts.when({stream.flow, receiver_of(route), past->first, frame.salt}, now) ==
+      return shared_.receipts.when({stream.flow, receiver_of(route), past.frame, frame.salt}, now) ==
              ShowTime::max();
     });
     if (frame.is_done || frame.result()) --missed;
     if (!frame.is_done && frame.result()) shared_.aired.post({stream.flow, *frame.result()});
   }
-  stream.frames.erase(stream.frames.begin(), past);
+  stream.frames.erase_before(present);
   if (stream.oldest != 0 && missed > 0) shared_.aired.post({stream.flow, SendResult::kLate, {}, missed});
   stream.oldest = present;
 }
@@ -184,7 +194,7 @@ ShowTime OutputSender::send_frames(ShowTime now, Stream& stream, Trigger& trigge
   // A still or silence needs no capture, but a receiver turns away a frame that comes long before that.
   const FrameNumber next_captured = kit_.rate.frame_at(now) + 1;
   for (FrameNumber number = stream.oldest; number <= next_captured; ++number) {
-    const Frame* known = lookup(stream.frames, number);
+    const Frame* known = stream.frames.find(number);
     if (known != nullptr && known->is_done) continue;
     // A standby that finds its receipt a little early need not wake at the end of its wait.
     if (known != nullptr && number > trigger.airable.committed && known->rests_until > now + period_) {
@@ -228,7 +238,7 @@ ShowTime OutputSender::work_on(ShowTime now, const FrameJob& job, Stream& stream
       return enough;
     if (!layers_.missing && !lacking.now.empty()) {
       const GrainPtr picture = join_and_send(now, job, {lacking.now.data(), lacking.now.size()}, stream);
-      for (const Route* route : lacking.now) frame.copies[receiver_of(*route)] = picture;
+      for (const Route* route : lacking.now) frame.copies.push_back({receiver_of(*route), picture});
     }
   }
   if (lacking.later != ShowTime::max()) return lacking.later;
@@ -252,7 +262,7 @@ OutputSender::Lacking OutputSender::find_lacking(ShowTime now, const FrameJob& j
   frame.is_spared = false;
   for (const Route& route : *job.output.routes) {
     const Id receiver = receiver_of(route);
-    if (frame.copies.contains(receiver) || (job.is_ahead && !job.output.cut_list->holders.contains(receiver)))
+    if (frame.copy_for(receiver) || (job.is_ahead && !job.output.cut_list->holders.contains(receiver)))
       continue;
     const bool is_far = !route.lanes.empty() && route.lanes.front().path != kLan;
     const ShowTime time = shared_.receipts.when({job.flow, receiver, job.frame, frame.salt},
@@ -284,23 +294,23 @@ GrainPtr OutputSender::join_and_send(ShowTime now, const FrameJob& job, std::spa
 void OutputSender::resend(MonoTime now, Id receiver, Nack nack) {
   const auto stream = std::ranges::lower_bound(streams_, nack.flow, {}, &Stream::flow);
   if (stream == streams_.end() || stream->flow != nack.flow) return;
-  const Frame* frame = lookup(stream->frames, nack.frame);
-  const GrainPtr* sent = frame != nullptr ? lookup(frame->copies, receiver) : nullptr;
+  const Frame* frame = stream->frames.find(nack.frame);
+  const GrainPtr sent = frame != nullptr ? frame->copy_for(receiver) : nullptr;
   // While any of the frame is still to leave, the receiver may only have asked too soon.
   if (sent == nullptr || sender_.is_sending(now, nack.flow, nack.frame, receiver)) return;
   const FrameTimeline timeline = stream->output.timeline(nack.frame);
   if (kit_.timebase.show(now) >= timeline.last_picture()) return;
 
   // What it has may have been withdrawn, and it keeps a leased copy beside any other.
-  const std::uint32_t version = (*sent)->version;
+  const std::uint32_t version = sent->version;
   if (nack.version != version && (is_leased(nack.version) || is_leased(version)))
     nack = {nack.flow, nack.frame};
-  SymbolGroup group{nack.fill(**sent)};
+  SymbolGroup group{nack.fill(*sent)};
   for (const Route& route : *stream->output.routes) {
     if (receiver_of(route) == receiver) group.lanes = route.lanes;
   }
   kit_.counters.add(Count::kPacketsResent, group.indexes.size() * group.lanes.size());
-  send_picture(kit_.timebase.show(now), timeline, *stream, nack.frame, *sent, {std::move(group)});
+  send_picture(kit_.timebase.show(now), timeline, *stream, nack.frame, sent, {std::move(group)});
 }
 
 void OutputSender::send_picture(ShowTime start, const FrameTimeline& timeline, Stream& stream,

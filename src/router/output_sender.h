@@ -33,13 +33,18 @@ class OutputSender {
   MonoTime poll(MonoTime now);
 
  private:
+  struct Copy {
+    Id receiver{};
+    GrainPtr picture;
+  };
   struct Frame {
-    boost::container::small_flat_map<Id, GrainPtr, 2> copies;  ///< What each receiver has been sent.
-    std::uint32_t salt = 0;                                    ///< Of those.
-    bool is_spared = false;                                    ///< A receiver has it from the other replica.
-    bool is_done = false;                                      ///< Its outcome has been posted.
+    boost::container::small_vector<Copy, 2> copies;  ///< What each receiver has been sent.
+    std::uint32_t salt = 0;                          ///< Of those.
+    bool is_spared = false;                          ///< A receiver has it from the other replica.
+    bool is_done = false;                            ///< Its outcome has been posted.
     ShowTime rests_until;  ///< Only its tick or a new plan can change anything before then.
 
+    GrainPtr copy_for(Id receiver) const;
     /// If nothing more is sent.
     std::optional<SendResult> result() const;
   };
@@ -47,9 +52,9 @@ class OutputSender {
   struct Stream {
     Id flow;
     PlannedOutput output;
-    FrameNumber oldest = 0;                                 ///< The first that is not yet due.
-    boost::container::flat_map<FrameNumber, Frame> frames;  ///< From `oldest` on.
-    ShowTime busy_until;                                    ///< When all that it has sent will have left.
+    FrameNumber oldest = 0;  ///< The first that is not yet due.
+    FrameMap<Frame> frames;  ///< From `oldest` on.
+    ShowTime busy_until;     ///< When all that it has sent will have left.
     RecipeCache recipe;
     PacketSettingsCache settings;
     bool has_twins = false;  ///< Among its receivers.

@@ -22,14 +22,14 @@ void ReceiptBook::hear(ShowTime now, const Show& show, Id self, Id receiver,
       continue;
 
     auto& [salts, trusted_until, waits_until] = heard_[{receipt.flow, receiver}];
-    salts.erase(salts.upper_bound(window.last), salts.end());
-    salts.erase(salts.begin(), salts.lower_bound(window.first));
+    salts.erase_after(window.last);
+    salts.erase_before(window.first);
     salts[receipt.frame] = receipt.salt;
     if (now < production.timeline(show.rate, receipt.frame).standby_sends(is_far))
       trusted_until = receipt.frame + show.rate.frames_in(kTrust);
     if (is_far)
       waits_until =
-          production.timeline(show.rate, salts.rbegin()->first + kMostMissedFromAfar).standby_sends(is_far);
+          production.timeline(show.rate, salts.last_frame() + kMostMissedFromAfar).standby_sends(is_far);
   }
 }
 
@@ -42,11 +42,17 @@ ShowTime ReceiptBook::when(const Copy& copy, ShowTime after_waiting) const {
   const std::scoped_lock lock(mutex_);
   const Heard* heard = lookup(heard_, std::pair(copy.flow, copy.receiver));
   if (heard == nullptr) return ShowTime::min();
-  if (const auto* salt = lookup(heard->salts, copy.frame);
+  if (const auto* salt = heard->salts.find(copy.frame);
       salt != nullptr && salt->value_or(copy.salt) == copy.salt)
     return ShowTime::max();
   if (!is_hub_whole_ || copy.frame > heard->trusted_until) return ShowTime::min();
   return std::min(after_waiting, heard->waits_until);
+}
+
+bool ReceiptBook::waits_for(const Copy& copy) const {
+  const std::scoped_lock lock(mutex_);
+  const Heard* heard = lookup(heard_, std::pair(copy.flow, copy.receiver));
+  return heard != nullptr && is_hub_whole_ && copy.frame <= heard->trusted_until;
 }
 
 }  // namespace framelock

@@ -3,10 +3,10 @@
 #pragma once
 
 #include <atomic>
-#include <boost/container/flat_map.hpp>
 #include <mutex>
 
 #include "media/receipt.h"
+#include "router/frame_map.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -39,10 +39,12 @@ class ReceiptBook {
   /// When to start on the copy: `after_waiting` if a receipt may yet come, ShowTime::max() if one has, and
   /// otherwise ShowTime::min().
   ShowTime when(const Copy& copy, ShowTime after_waiting) const;
+  /// Whether it would wait for a receipt, if none had come.
+  bool waits_for(const Copy& copy) const;
 
  private:
   struct Heard {
-    boost::container::flat_map<FrameNumber, std::optional<std::uint32_t>> salts;
+    FrameMap<std::optional<std::uint32_t>> salts;
     FrameNumber trusted_until = 0;
     ShowTime waits_until = ShowTime::max();  ///< For any frame, unless another receipt comes.
   };

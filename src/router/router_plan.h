@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "media/grain.h"
@@ -25,6 +24,26 @@ struct Need {
   Duration round_trip{};     ///< To its venue.
   int usual_packets = 0;     ///< Of a frame's data.
   Id placed_as = frames.flow;
+  Path quickest_path = kLan;  ///< From its venue.
+};
+
+/// Frames of which a replica wants the data that the hub's other routers get.
+struct PushOrder {
+  Id flow{};
+  FrameNumber first = 0;
+  FrameNumber last = 0;
+  Path quickest_path =
+      kLan;  ///< Where several routers get a symbol, the one that has it by this path pushes it.
+
+  bool operator==(const PushOrder&) const = default;
+};
+
+/// A neighbour's order, as a worker needs it.
+struct Push {
+  PushOrder order;
+  Lane lane;
+  Id placed_as{};
+  std::uint8_t holder_bit = 0;  ///< The neighbour's.
 };
 
 /// A frame of no more packets costs less than a turn to look for it.
@@ -92,7 +111,7 @@ struct AirableFrames {
 /// How far a plan's cuts have been decided. Most ticks change nothing else, and so copy no plan.
 struct Ticks {
   std::shared_ptr<const RouterPlan> plan;
-  boost::container::flat_map<Id, AirableFrames> airable;  ///< By production.
+  boost::unordered_flat_map<Id, AirableFrames> airable;  ///< By production.
 };
 
 /// A set of sources that may seem to hold more than it does, since several share each bit.
@@ -133,6 +152,7 @@ struct RouterShared {
 
   Latest<RouterPlan> plan;
   Latest<Ticks> ticks;
+  Latest<std::vector<Push>> pushes;  ///< In order of flow, and then of neighbour.
   FrameCache frames;
   ReceiptBook receipts;
   Latest<Stills> stills;

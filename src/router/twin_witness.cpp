@@ -17,18 +17,20 @@ void TwinWitness::on_sent(Id receiver, FrameNumber frame) {
 }
 
 void TwinWitness::forget_before(FrameNumber frame) {
-  spared_.erase(spared_.begin(), spared_.lower_bound(frame));
-  for (auto old = pictures_.begin(); old != pictures_.end() && old->first < frame; old = pictures_.erase(old))
-    last_picture_ = std::max(last_picture_, old->first);
+  spared_.erase_before(frame);
+  for (const auto& picture : pictures_) {
+    if (picture.frame < frame) last_picture_ = std::max(last_picture_, picture.frame);
+  }
+  pictures_.erase_before(frame);
 }
 
 std::optional<ReplicaWord> TwinWitness::word(FrameNumber frame, Id fenced) const {
   if (frame <= unknown_) return std::nullopt;
-  const Picture* picture = lookup(pictures_, frame);
+  const Picture* picture = pictures_.find(frame);
   const FrameNumber* last_sent = lookup(last_sent_, fenced);
   const FrameNumber twins_last = std::max(unknown_, last_sent != nullptr ? *last_sent : 0);
   const bool is_fenced = fenced != Id{} && frame > twins_last + kQuietFrames;
-  if (spared_.contains(frame) && !is_fenced) return std::nullopt;
+  if (spared_.find(frame) != nullptr && !is_fenced) return std::nullopt;
   if (picture != nullptr && !picture->may_vary && !is_fenced) return std::nullopt;
   const FrameNumber last_picture = picture != nullptr ? frame : last_picture_;
   return ReplicaWord{frame, picture != nullptr ? picture->content : 0,

@@ -1,11 +1,11 @@
 // Remembers what a replica has sent of one flow, so that it can give twin receivers its word.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
-#include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 
 #include "media/replica_word.h"
+#include "router/frame_map.h"
 #include "wire/id.h"
 
 namespace framelock {
@@ -23,7 +23,7 @@ class TwinWitness {
   /// The schedule has changed a frame that was sent ahead, so nobody can have played that copy.
   void on_withdrawn(FrameNumber frame) { pictures_.erase(frame); }
   /// Every receiver has said that it has the frame, so none needs a word on it.
-  void on_spared(FrameNumber frame) { spared_.insert(frame); }
+  void on_spared(FrameNumber frame) { spared_[frame] = true; }
   /// Anything at all of that frame has gone to the receiver.
   void on_sent(Id receiver, FrameNumber frame);
 
@@ -43,9 +43,9 @@ class TwinWitness {
 
   FrameNumber unknown_ = 0;
   FrameNumber last_picture_ = 0;  ///< Of those that have left `pictures_`.
-  boost::container::flat_map<FrameNumber, Picture> pictures_;
-  boost::container::flat_set<FrameNumber> spared_;
-  boost::container::flat_map<Id, FrameNumber> last_sent_;
+  FrameMap<Picture> pictures_;
+  FrameMap<bool> spared_;
+  boost::unordered_flat_map<Id, FrameNumber> last_sent_;
 };
 
 }  // namespace framelock
