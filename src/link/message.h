@@ -57,6 +57,7 @@ enum class Topic : std::uint8_t {
   kSeatings,         ///< The way back.
   kSeatCall,         ///< Router to a router that may be given a seat.
   kSeatAnswer,       ///< The way back.
+  kPushOrders,       ///< Router to the others of its hub.
 };
 
 /// From the most paths to the fewest.

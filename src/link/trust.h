@@ -42,6 +42,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kSchedule:
     case Topic::kSightings:
     case Topic::kInHand:
+    case Topic::kPushOrders:
     case Topic::kAnswer:
     case Topic::kView:
     case Topic::kLease:

@@ -22,12 +22,13 @@ enum class Count : std::uint8_t {
   kFramesWithdrawn,  ///< Frames that were sent ahead on a lease, and then changed by a cut.
   kFramesShed,       ///< Frames for which a receiver had no room.
   kFramesDisputed,   ///< Frames that were not played, because two routers named different sources.
+  kPacketsPushed,    ///< Those of kPacketsSent that a router passed on unasked to a replica in its hub.
 };
 
-inline constexpr std::array<std::string_view, 14> kCountNames{
+inline constexpr std::array<std::string_view, 15> kCountNames{
     "packets_sent",          "packets_resent",    "packets_merged", "packets_surplus", "packets_untimely",
     "packets_other_version", "packets_malformed", "packets_forged", "frames_merged",   "frames_too_late",
-    "frames_refused",        "frames_withdrawn",  "frames_shed",    "frames_disputed"};
+    "frames_refused",        "frames_withdrawn",  "frames_shed",    "frames_disputed", "packets_pushed"};
 
 /// One worker's counts. Only it adds to them, so no addition needs a lock, and any thread may read.
 class Counters {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <span>
 
 #include "media/grain.h"
@@ -41,15 +42,25 @@ struct Nack {
     if (!held.empty() && version != own_version) return indexes;
     const std::size_t end =
         held.empty() ? shape.blocks : std::min<std::size_t>(shape.blocks, first_block + held.size());
+    boost::container::small_vector<Rows, 64> chosen;  // For each block.
+    Rows in_any = 0;
+    std::size_t count = 0;
     for (std::uint32_t block = first_block; block < end; ++block) {
       const Rows has = held.empty() ? 0 : held[block - first_block];
-      std::uint32_t count = count_rows(has);
-      for_each_row(available(block) & ~has, [&](std::uint32_t row) {
-        const std::uint32_t index = shape.index(row, block);
-        if (count++ < shape.data_rows && !shape.is_padding(index)) indexes.push_back(index);
-      });
+      Rows rows = 0;
+      for (Rows left = available(block) & ~has; left != 0 && count_rows(has | rows) < shape.data_rows;
+           left &= left - 1)
+        rows |= left & -left;
+      in_any |= chosen.emplace_back(rows);
+      count += count_rows(rows);
     }
-    std::sort(indexes.begin(), indexes.end());
+    indexes.reserve(count);
+    for_each_row(in_any, [&](std::uint32_t row) {
+      for (std::uint32_t at = 0; at < chosen.size(); ++at) {
+        const std::uint32_t index = shape.index(row, first_block + at);
+        if ((chosen[at] >> row & 1) != 0 && !shape.is_padding(index)) indexes.push_back(index);
+      }
+    });
     return indexes;
   }
   /// The same, from the data of a whole frame.

@@ -159,4 +159,15 @@ ShowTime when_to_fetch(const RouterPlan& plan, const ReceiptBook& receipts, cons
   return first;
 }
 
+bool waits_for_receipts(const RouterPlan& plan, const ReceiptBook& receipts, const Need& need,
+                        FrameNumber frame) {
+  if (!plan.routes.contains(need.output)) return false;
+  bool waits = true;
+  for_each_copy(PlannedOutput(plan, need.output), plan.show->flows.at(need.frames.flow).essence,
+                [&](Id flow, Id receiver) {
+                  waits = waits && receipts.waits_for({flow, receiver, frame});
+                });
+  return waits;
+}
+
 }  // namespace framelock

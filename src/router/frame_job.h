@@ -70,4 +70,8 @@ struct FrameJob {
 ShowTime when_to_fetch(const RouterPlan& plan, const ReceiptBook& receipts, const Need& need,
                        FrameNumber frame);
 
+/// Whether the replica stands by for every receiver that would be sent that frame.
+bool waits_for_receipts(const RouterPlan& plan, const ReceiptBook& receipts, const Need& need,
+                        FrameNumber frame);
+
 }  // namespace framelock

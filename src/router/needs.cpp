@@ -18,6 +18,11 @@ std::vector<Duration> ways_of(const std::vector<PathHealth>& paths) {
   return ways;
 }
 
+Path quickest_path_of(const LinkHealth& link) {
+  const auto rank = [](const PathHealth& path) { return std::pair(!path.up, path.delay); };
+  return static_cast<Path>(std::ranges::min_element(link.paths, {}, rank) - link.paths.begin());
+}
+
 void keep_if_any(std::vector<PathHealth>& paths, const auto& is_kept) {
   if (std::ranges::any_of(paths, is_kept)) std::erase_if(paths, std::not_fn(is_kept));
 }
@@ -117,7 +122,8 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
           flow.intake + crossing.pacing + slowest + kMargin,
           2 * quickest + PathHealth::kOrdinaryJitter,
           static_cast<int>(usual_shape(show, flow).symbols),
-          placed_as(show, flow.id)};
+          placed_as(show, flow.id),
+          quickest_path_of(venue)};
 }
 
 const Cut* cut_at(const OutputCuts& output, FrameNumber frame) {

@@ -1,46 +1,63 @@
-// Passes shares of frames between the routers of a hub, over its LAN.
+// Passes shares of frames between the routers of a hub, over its LAN: pushed as they come, or in answer to a
+// fetch.
 #pragma once
 
 #include "media/merger.h"
 #include "media/sender.h"
+#include "router/router_plan.h"
 
 namespace framelock {
 
 class Relay {
  public:
-  Relay(WorkerKit& kit, Merger& merger) : kit_(kit), merger_(merger), sender_(kit), fetches_(kit) {}
+  Relay(WorkerKit& kit, Merger& merger) : kit_(kit), merger_(merger), sender_(kit), outbox_(kit) {}
 
+  /// Passes on, untouched, the data among the packets that it has just `gained` from a venue. Short runs wait
+  /// for the next poll, and share batches.
+  void push(std::span<const Push> pushes, const PacketRun& run, PacketSet gained);
   /// Asks the hub's other routers for what these frames lack.
   void fetch(ShowTime now, const Show& show, const std::vector<Nack>& wanted);
   /// Sends what it holds of the frame that a neighbour's fetch names, and for a moment whatever more comes.
   /// Usually each neighbour sends all that is lacking, in case another does not answer. While the LAN
   /// `is_crowded`, its first answer is only half, and nothing follows unasked.
   void answer(MonoTime now, const NodeConfig& neighbour, const Packet& fetch, bool is_crowded);
+  /// The frame has just gained symbols from its venue.
+  void note_gain(Id flow, FrameNumber frame);
   MonoTime poll(MonoTime now);
 
  private:
-  /// What has lately been passed to one neighbour. It may ask again before that has arrived.
-  struct Relayed {
-    std::vector<Rows> rows;
-    MonoTime forgotten;
+  /// Consecutive symbols that have lately gone to one neighbour. It may ask before they have arrived.
+  struct Passed {
+    FrameNumber frame = 0;
+    Id flow{};
+    Id peer{};
+    std::uint32_t first = 0;
+    std::uint32_t end = 0;
+    MonoTime on_their_way_until = kNever;  ///< Never, until they have left.
+    bool is_answer = false;
   };
 
-  struct StandingFetch {
+  struct Fetch {
     Lane lane;
-    Nack nack;
-    ShowTime answered_to;  ///< What had reached the hub by then has been offered.
-    MonoTime lapses;
+    Nack nack;  ///< With all that is on its way counted as held.
+    MonoTime came;
+    bool has_news = false;
   };
 
-  void pass_on_new_symbols(MonoTime now);
-  void send_symbols(MonoTime now, const Lane& lane, Nack nack, bool is_crowded);
+  void push_to(const Lane& lane, const PacketRun& run, PacketSet packets);
+  void note_passed(const Passed& symbols);
+  /// Returns the end of the first answer's time, if there has lately been one.
+  std::optional<MonoTime> count_passed(Fetch& fetch, const Shape& shape) const;
+  void send_symbols(MonoTime now, Fetch& fetch, bool is_crowded);
 
   WorkerKit& kit_;
   Merger& merger_;
   Sender sender_;
-  Outbox fetches_;
-  std::map<std::tuple<FrameNumber, Id, Id>, Relayed> relayed_;  ///< By frame, flow and neighbour.
-  std::vector<StandingFetch> standing_;
+  Outbox outbox_;
+  std::vector<Passed> passed_;
+  std::size_t polled_ = 0;  ///< How many of those are from before the last poll.
+  std::vector<Fetch> standing_;
+  Buffer plain_;
   MonoTime next_sweep_;
 };
 

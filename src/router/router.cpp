@@ -96,6 +96,8 @@ void Router::on_message(MonoTime now, const Message& message) {
   } else if (message.topic == Topic::kReceipts) {
     if (const auto receipts = decode<std::vector<Receipt>>(message.body); receipts && timebase().locked)
       shared_.receipts.hear(timebase().show(now), show(), self().id, message.from, *receipts);
+  } else if (message.topic == Topic::kPushOrders) {
+    push_orders_.on_message(now, message);
   } else if (message.topic == Topic::kSilentLeg) {
     on_silent_leg(now, message);
   } else if (message.topic == Topic::kAllowances) {
@@ -248,6 +250,8 @@ void Router::make_plan(MonoTime now) {
   const auto last = shared_.plan.get();
   if (auto lost = out_of_reach(now); now >= next_asking_ || lost != subscriber_.out_of_reach())
     ask_venues(now, lost);
+  push_orders_.follow(now, plan, subscriber_.out_of_reach(),
+                      is_overloaded_ || lan_.is_crowded() || reporter_.is_port_full());
 
   const ShowTime soon = timebase().show(now) + longest_rest(show().rate);
   const auto is_pressing = [&](const Need& need) {

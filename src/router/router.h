@@ -9,6 +9,7 @@
 #include "router/lan_watch.h"
 #include "router/output_workers.h"
 #include "router/productions.h"
+#include "router/push_orders.h"
 #include "router/replica_counts.h"
 #include "router/router_load.h"
 #include "router/router_worker.h"
@@ -71,6 +72,7 @@ class Router final : public Node, private CameraOutlook {
   ReceiverReporter reporter_{*this, workers_.arrived};
   PathMonitor monitor_{*this, workers_.sent};
   LanWatch lan_;
+  PushOrders push_orders_{*this, shared_};
   NatBindings bindings_;
   ReplicaCounts log_;
   std::map<Id, Hindsight> hindsights_;  ///< By venue.

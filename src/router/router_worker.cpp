@@ -54,6 +54,7 @@ void RouterWorker::allow(Id receiver, const Allowance& allowance) {
 }
 
 void RouterWorker::refresh(MonoTime now) {
+  if (!shared_.pushes.is_newest(pushes_)) pushes_ = shared_.pushes.get();
   if (!shared_.ticks.is_newest(ticks_)) {
     ticks_ = shared_.ticks.get();
     if (plan_ != ticks_->plan) follow(ticks_->plan);
@@ -118,27 +119,41 @@ void RouterWorker::on_run(MonoTime now, const PacketRun& run) {
   if (!is_relayed && !(header.kind == PacketKind::kSource && sender->sends(*flow)))
     return kit_.counters.add(Count::kForged, run.size);
 
-  FrameSlot* slot = shares_.take(now, run, window_, flow->site).slot;
+  const auto [slot, gained] = shares_.take(now, run, window_, flow->site);
+  // Behind, it would push what has been made up for already. On a crowded LAN, replicas choose what to fetch.
+  if (gained != 0 && run.path != kLan && !is_relayed && lag_ <= kLongLag && !shared_.is_lan_crowded)
+    relay_.push(*pushes_, run, gained);
   if (slot == nullptr) return note_if_too_late(now, run);
   if (slot->reached_hub == ShowTime{}) {
     shared_.frames.begin(flow->id, slot->frame);
     slot->first_sent_us = header.sent_us;
   }
-  ShowTime reached_hub = kit_.timebase.show(now);
-  const Duration transit =
-      std::max(0, static_cast<std::int32_t>(stamp_us(reached_hub) - header.sent_us)) * 1us;
-  if (is_relayed) {
-    reached_hub -= transit;
-  } else {
-    if (run.path != kLan) slot->transit = std::max(slot->transit, transit);
-    slot->reached_by[run.path] = reached_hub;
-    slot->transit_by[run.path] = transit;
-    slot->was_sent_again |=
-        static_cast<std::int32_t>(header.sent_us - slot->first_sent_us) * 1us > kLongestSending;
-  }
-  slot->reached_hub = std::max(slot->reached_hub, reached_hub);
+  const bool is_pushed = run.path == kLan && sender->site != kit_.site;
+  note_times(kit_.timebase.show(now), run, is_pushed, *slot);
+  if (!is_relayed && !is_pushed) relay_.note_gain(flow->id, slot->frame);
   repair_.note_gain(flow->id, *slot);
   if (slot->grain()) publish(flow->id, *slot);
+}
+
+void RouterWorker::note_times(ShowTime now, const PacketRun& run, bool is_pushed, FrameSlot& slot) const {
+  const PacketHeader& header = run.header;
+  const Duration transit = std::max(0, static_cast<std::int32_t>(stamp_us(now) - header.sent_us)) * 1us;
+  if (header.kind == PacketKind::kRelay) {
+    slot.reached_hub = std::max(slot.reached_hub, now - transit);
+    return;
+  }
+  slot.was_sent_again |=
+      static_cast<std::int32_t>(header.sent_us - slot.first_sent_us) * 1us > kLongestSending;
+  if (is_pushed) {
+    // Whatever it took longer than this router's own packets, it may have spent waiting for the neighbour's
+    // turn.
+    slot.reached_hub = std::max(slot.reached_hub, now - std::clamp(transit - slot.transit, 0ns, holdoff_));
+    return;
+  }
+  if (run.path != kLan) slot.transit = std::max(slot.transit, transit);
+  slot.reached_by[run.path] = now;
+  slot.transit_by[run.path] = transit;
+  slot.reached_hub = std::max(slot.reached_hub, now);
 }
 
 /// The rest of a frame that has been let go shows that it was held up, and not lost.

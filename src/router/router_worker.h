@@ -33,6 +33,7 @@ class RouterWorker final : public MediaWorker {
   MonoTime gather_backlogs(ShowTime now);
   void measure_lag(MonoTime now);
   bool only_stands_by(const Need& need) const;
+  void note_times(ShowTime now, const PacketRun& run, bool is_pushed, FrameSlot& slot) const;
   void note_if_too_late(MonoTime now, const PacketRun& run);
   void publish(Id flow, const FrameSlot& slot);
 
@@ -41,6 +42,7 @@ class RouterWorker final : public MediaWorker {
   Mailbox<std::pair<Id, Allowance>> allowances_;
   std::shared_ptr<const Ticks> ticks_;
   std::shared_ptr<const RouterPlan> plan_;
+  std::shared_ptr<const std::vector<Push>> pushes_;
   Duration holdoff_ = MediaWorker::longest_holdoff();
   bool is_hub_whole_ = true;
   FrameWindow window_;

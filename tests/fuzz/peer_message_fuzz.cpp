@@ -14,6 +14,7 @@
 #include "node/reach.h"
 #include "router/fallback_watch.h"
 #include "router/production/cold_takes.h"
+#include "router/push_orders.h"
 #include "schedule/lease_messages.h"
 #include "schedule/view.h"
 #include "show/worker_placement.h"
@@ -54,6 +55,7 @@ void fuzz(Draws draws) {
         form<ApplyReply>(Topic::kApplyAnswer),
         form<AdoptionRequest>(Topic::kAdoptionRequest),
         form<AdoptionReply>(Topic::kAdoption),
+        form<PushOrderList>(Topic::kPushOrders),
         form<InHandMessage>(Topic::kInHand),
         form<MonoTime>(Topic::kAirRequest),
         form<AirReport>(Topic::kAir),
