@@ -3,6 +3,7 @@
 
 #include "media/blocked_paths.h"
 #include "media/joint_trouble.h"
+#include "media/narrowing.h"
 #include "media/receiver_report.h"
 
 namespace framelock {
@@ -12,6 +13,8 @@ struct PathLoad {
   Duration queue{};
   double recent_loss = 0;
   bool is_at_ports = false;  ///< The queue is at the ports of the site's own machines.
+
+  bool is_clear() const { return queue < kFullQueue / 4 && recent_loss < 0.05; }
 };
 
 class PathMonitor {
@@ -23,6 +26,8 @@ class PathMonitor {
   /// Whether it tells of a queue that is filling, and was not yet known to be full.
   bool on_report(MonoTime now, const Message& message);
 
+  /// Whether a report since the last call has shown any queue, loss or crowding that a plan might heed.
+  bool take_unrest() { return std::exchange(has_unrest_, false); }
   /// The loss of the middle path, leaving out what a full queue dropped. An edge node's word must not set
   /// the protection of its neighbours, so a sender to one names it as the `only` witness.
   double usual_loss(Id site, std::optional<Id> only = {}) const;
@@ -33,6 +38,8 @@ class PathMonitor {
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;
   /// Whether two of the site's nodes say so. One alone is covered for by the others.
   bool is_crowded(MonoTime now, Id site) const;
+  /// As Narrowing, on the way to most of the site's nodes that are sent anything.
+  bool have_narrowed(MonoTime now, Id site) const;
   void report(Status& status) const;
 
  private:
@@ -62,6 +69,7 @@ class PathMonitor {
     std::map<Path, PathTraffic> paths;
     std::optional<Interval> settled;
     JointTrouble trouble;
+    Narrowing narrowing;
     MonoTime port_full_until;
     bool is_crowded = false;
     MonoTime heard;
@@ -76,6 +84,7 @@ class PathMonitor {
   RecentStandstills standstills_;
   std::map<Id, std::map<Id, Peer>> sites_;
   BlockedPaths blocked_{node_};
+  bool has_unrest_ = false;
 };
 
 }  // namespace framelock
