@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -57,25 +58,29 @@ bool twins_share_slices(const Route& route) {
 class Deal {
  public:
   Deal(const Route& route, std::uint64_t turn) : peers_(route.peers()), on_peer_(peers_.size()) {
-    for (const Lane& lane : route.lanes) shares_.push_back({lane});
     // Ties go to the earliest share, so paths and peers each take turns to be first, second and so on.
     const Lane& first = route.lanes[turn % route.lanes.size()];
     // But the first replicas of all hubs have the same rows, so that one RowTrade serves them all.
-    const bool has_first = route.part == Part::kAllRows && std::ranges::count(peers_, route.first_replica) > 0;
+    const bool has_first =
+        route.part == Part::kAllRows && std::ranges::count(peers_, route.first_replica) > 0;
     const Id first_peer = has_first ? route.first_replica : first.peer;
-    std::ranges::sort(shares_, {}, [&](const RowShare& share) {
-      const Lane& lane = share.lane;
+    for (const Lane& lane : route.lanes)
+      hands_.push_back(
+          {&lane, static_cast<std::uint32_t>(std::ranges::find(peers_, lane.peer) - peers_.begin())});
+    std::ranges::sort(hands_, {}, [&](const Hand& hand) {
+      const Lane& lane = *hand.lane;
       return std::tuple(lane.path < first.path, lane.path, lane.peer < first_peer, lane.peer);
     });
   }
 
   void add_row() {
-    RowShare& share = *std::ranges::min_element(shares_, {}, [&](const RowShare& each) {
-      return std::pair(count_rows(each.rows), on_path_[each.lane.path] + on_peer(each));
+    Hand& hand = *std::ranges::min_element(hands_, {}, [&](const Hand& each) {
+      return std::pair(each.count, on_path_[each.lane->path] + on_peer_[each.peer]);
     });
-    share.rows |= Rows{1} << rows_++;
-    ++on_path_[share.lane.path];
-    ++on_peer(share);
+    hand.rows |= Rows{1} << rows_++;
+    ++hand.count;
+    ++on_path_[hand.lane->path];
+    ++on_peer_[hand.peer];
   }
 
   bool is_enough(const Route& route, const Shape& shape) const {
@@ -110,9 +115,9 @@ class Deal {
     for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
       std::uint32_t on_a_lane = 0;
       std::uint32_t lanes = 0;
-      for (const RowShare& share : shares_) {
-        if (share.lane.peer != peers_[peer]) continue;
-        on_a_lane = std::max(on_a_lane, count_rows(share.rows));
+      for (const Hand& hand : hands_) {
+        if (hand.peer != peer) continue;
+        on_a_lane = std::max(on_a_lane, hand.count);
         ++lanes;
       }
       if (on_peer_[peer] - (may_lose_path && lanes > 1 ? on_a_lane : 0) < 2) return false;
@@ -128,16 +133,25 @@ class Deal {
   }
 
   std::uint32_t rows() const { return rows_; }
-  std::vector<RowShare> take_shares() { return std::move(shares_); }
-
- private:
-  std::uint32_t& on_peer(const RowShare& share) {
-    return on_peer_[std::ranges::find(peers_, share.lane.peer) - peers_.begin()];
+  std::vector<RowShare> shares() const {
+    std::vector<RowShare> shares;
+    shares.reserve(hands_.size());
+    for (const Hand& hand : hands_) shares.push_back({*hand.lane, hand.rows});
+    return shares;
   }
 
-  std::vector<RowShare> shares_;
-  std::vector<Id> peers_;
-  std::vector<std::uint32_t> on_peer_;
+ private:
+  /// What one of the route's lanes has been dealt.
+  struct Hand {
+    const Lane* lane = nullptr;
+    std::uint32_t peer = 0;  ///< Its place in `peers_`.
+    std::uint32_t count = 0;
+    Rows rows = 0;
+  };
+
+  boost::container::small_vector<Hand, 24> hands_;
+  Peers peers_;
+  boost::container::small_vector<std::uint32_t, Peers::static_capacity> on_peer_;
   std::array<std::uint32_t, kMaxPaths + 1> on_path_{};
   std::uint32_t rows_ = 0;
 };
@@ -152,7 +166,7 @@ std::vector<RowShare> code(const Route& route, const Shape& shape, std::uint64_t
   while (deal.rows() <= shape.data_rows / (is_shared ? 2 : 1) ||
          (deal.rows() < most && !deal.is_enough(route, shape)))
     deal.add_row();
-  return deal.take_shares();
+  return deal.shares();
 }
 
 void move_to_part(std::vector<RowShare>& shares, Part part) {
@@ -165,7 +179,7 @@ void move_to_part(std::vector<RowShare>& shares, Part part) {
 
 /// Twins take the peers in the same turn, one ahead of the other.
 Lane lane_of_twin(const Route& route, std::uint64_t turn) {
-  const std::vector<Id> peers = route.peers();
+  const Peers peers = route.peers();
   const Id peer = peers[(turn + (route.part == Part::kOddRows ? 1 : 0)) % peers.size()];
   std::vector<Lane> lanes = route.lanes;
   std::erase_if(lanes, [&](const Lane& lane) { return lane.peer != peer; });
@@ -179,19 +193,23 @@ Rows parity_for_a_run(const Shape& shape, std::uint32_t used) {
 
 /// A whole copy on each path, with the paths shared out among the peers. Under congestion, on two paths.
 std::vector<RowShare> duplicate(const Route& route, const Shape& shape, std::uint64_t turn) {
-  std::array<std::vector<Lane>, kMaxPaths + 1> by_path;
-  for (const Lane& lane : route.lanes) by_path.at(lane.path).push_back(lane);
+  std::array<boost::container::small_vector<const Lane*, Peers::static_capacity>, kMaxPaths + 1> by_path;
+  for (const Lane& lane : route.lanes) by_path.at(lane.path).push_back(&lane);
   // Where lanes are down, turns alone could give one peer every copy. A path with less choice chooses first.
-  std::ranges::stable_sort(by_path, {}, std::ranges::size);
+  std::array<Path, kMaxPaths + 1> paths{};
+  std::iota(paths.begin(), paths.end(), 0);
+  std::ranges::sort(paths, {}, [&](Path path) { return std::pair(by_path[path].size(), path); });
   std::vector<RowShare> shares;
-  const auto copies_at = [&](const Lane& lane) {
-    return std::ranges::count(shares, lane.peer, [](const RowShare& share) { return share.lane.peer; });
+  shares.reserve(route.lanes.size());
+  const auto copies_at = [&](const Lane* lane) {
+    return std::ranges::count(shares, lane->peer, [](const RowShare& share) { return share.lane.peer; });
   };
-  for (std::vector<Lane>& lanes : by_path) {
+  for (const Path path : paths) {
+    auto& lanes = by_path[path];
     if (lanes.empty()) continue;
     const auto in_turn = lanes.begin() + static_cast<int>((turn + shares.size()) % lanes.size());
     std::rotate(lanes.begin(), in_turn, lanes.end());
-    shares.push_back({std::ranges::min(lanes, {}, copies_at), first_rows(shape.data_rows)});
+    shares.push_back({*std::ranges::min(lanes, {}, copies_at), first_rows(shape.data_rows)});
   }
   while (route.cover == Cover::kLossOnly && shares.size() > 2)
     shares.erase(shares.begin() + static_cast<int>(turn % shares.size()));
@@ -408,7 +426,7 @@ std::vector<RowShare> parity_after_slices(const Route& route, const Shape& shape
   const std::uint32_t most = (kMaxRows - shape.data_rows) / (route.part == Part::kAllRows ? 1 : 2);
   Deal deal(route, turn);
   while (deal.rows() < most && !deal.is_enough_after_slices(route, shape)) deal.add_row();
-  std::vector<RowShare> shares = deal.take_shares();
+  std::vector<RowShare> shares = deal.shares();
   move_to_part(shares, route.part);
   for (RowShare& share : shares) share.rows <<= shape.data_rows;
   return shares;
@@ -418,7 +436,7 @@ std::vector<RowShare> top_up(const Route& route, Part sent, const Shape& shape, 
   if (route.protection == Protection::kDuplicate) return {};
   Deal deal(route, turn);
   while (deal.rows() <= shape.rows_in_a_run()) deal.add_row();
-  std::vector<RowShare> shares = deal.take_shares();
+  std::vector<RowShare> shares = deal.shares();
   move_to_part(shares, sent == Part::kEvenRows ? Part::kOddRows : Part::kEvenRows);
   return shares;
 }

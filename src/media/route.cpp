@@ -132,8 +132,8 @@ Crossing Route::narrow(Supply supply, Duration time_left) {
   return crossing;
 }
 
-std::vector<Id> Route::peers() const {
-  std::vector<Id> all;
+Peers Route::peers() const {
+  Peers all;
   for (const Lane& lane : lanes) {
     if (all.empty() || all.back() != lane.peer) all.push_back(lane.peer);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <boost/container/small_vector.hpp>
 
 #include "link/health.h"
 #include "show/crossing.h"
@@ -55,6 +56,7 @@ enum class Part : std::uint8_t { kAllRows, kEvenRows, kOddRows };
 /// packets, which a code of twice the size rides out.
 inline constexpr std::size_t kLeastHolders = 3;
 
+using Peers = boost::container::small_vector<Id, 6>;
 using Paths = std::bitset<kMaxPaths + 1>;
 
 /// At a short delay twins **keep apart**: each takes every other path, from the quickest. A path's failure
@@ -77,6 +79,9 @@ struct Route {
   bool is_bare = false;
   /// As in a Subscription. It is dealt the data.
   Id first_replica{};
+  /// That replica asks again for whatever the hub lacks, and is answered. So a frame that has the time, as
+  /// `narrow` judges, needs parity only for the failure of that replica itself.
+  bool counts_on_resends = false;
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in
@@ -86,7 +91,7 @@ struct Route {
   /// Leaves out the lanes that are too slow for a frame that is due in `time_left`, and those of its twin.
   Crossing narrow(Supply supply, Duration time_left);
   /// In order, each once.
-  std::vector<Id> peers() const;
+  Peers peers() const;
   int paths() const;
 };
 

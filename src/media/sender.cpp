@@ -53,25 +53,47 @@ bool Sender::takes_rider(const Job& job, Id flow, const Transmission& rider) {
 }
 
 bool Sender::could_take(Id flow, const Transmission& rider) const {
-  return std::ranges::any_of(jobs_, [&](const Job& job) { return takes_rider(job, flow, rider); });
+  return std::ranges::any_of(jobs_, [&](const auto& job) { return takes_rider(*job, flow, rider); });
 }
 
 bool Sender::add_rider(Id flow, const Transmission& rider, std::vector<SymbolGroup> rows) {
-  const auto job =
-      std::ranges::find_if(jobs_, [&](const Job& each) { return takes_rider(each, flow, rider); });
-  if (job == jobs_.end()) return false;
-  const std::size_t first = job->group + (job->offset > 0 ? 1 : 0);
-  split_into_batches(job->transmission, first);
-  const auto groups = std::span(job->transmission.groups);
-  auto seated = std::make_unique<Job>(Job{rider});
+  const auto found =
+      std::ranges::find_if(jobs_, [&](const auto& each) { return takes_rider(*each, flow, rider); });
+  if (found == jobs_.end()) return false;
+  Job& job = **found;
+  const std::size_t first = job.group + (job.offset > 0 ? 1 : 0);
+  split_into_batches(job.transmission, first);
+  const auto groups = std::span(job.transmission.groups);
+  auto seated = job_for(rider);
   std::vector<SymbolGroup>& seats = seated->transmission.groups;
   seats = seat_rows(std::move(rows), groups.subspan(first));
   if (seats.empty() || !prepare(*seated)) return false;
   seats.insert(seats.begin(), first, {});
   for (std::size_t at = first; at < seats.size(); ++at)
-    job->packets_left += seats[at].indexes.size() * groups[at].lanes.size();
-  job->rider = std::move(seated);
+    job.packets_left += seats[at].indexes.size() * groups[at].lanes.size();
+  job.rider = std::move(seated);
   return true;
+}
+
+std::vector<SymbolGroup> Sender::spare_groups() {
+  return retired_.empty() ? std::vector<SymbolGroup>() : std::move(retired_.back()->transmission.groups);
+}
+
+std::unique_ptr<Sender::Job> Sender::job_for(Transmission transmission) {
+  if (retired_.empty()) retired_.push_back(std::make_unique<Job>());
+  auto job = std::move(retired_.back());
+  retired_.pop_back();
+  job->transmission = std::move(transmission);
+  return job;
+}
+
+void Sender::retire(std::unique_ptr<Job> job) {
+  if (job->rider) retire(std::move(job->rider));
+  job->transmission.grain.reset();
+  job->group = job->offset = 0;
+  job->symbols.clear();
+  job->parity.reset();
+  retired_.push_back(std::move(job));
 }
 
 void Sender::add(Transmission transmission) {
@@ -80,33 +102,33 @@ void Sender::add(Transmission transmission) {
   if (transmission.groups.empty()) return;
   // A large batch can take longer, at a small job's pace, than that job has.
   next_batch_ = std::min(next_batch_, transmission.finish_by);
-  Job job{std::move(transmission)};
-  job.placed_as = placed_as(*kit_.show, job.transmission.flow);
-  job.packets_left = packets_in(job.transmission.groups);
-  const auto place = place_for(job.transmission);
+  auto job = job_for(std::move(transmission));
+  job->placed_as = placed_as(*kit_.show, job->transmission.flow);
+  job->packets_left = packets_in(job->transmission.groups);
+  const auto place = place_for(job->transmission);
   jobs_.insert(place, std::move(job));
   // The last batch was paced for less work. Waiting out a resend's pace would squeeze the next frames into a
   // burst.
   next_batch_ = std::min(next_batch_, last_batch_.at + time_for(last_batch_.packets, last_batch_.at));
 }
 
-std::list<Sender::Job>::iterator Sender::place_for(const Transmission& transmission) {
+Sender::Jobs::iterator Sender::place_for(const Transmission& transmission) {
   const auto urgency = [](const Transmission& of) { return std::tuple(of.priority, of.deadline); };
-  return std::ranges::find_if(
-      jobs_, [&](const Job& job) { return urgency(job.transmission) > urgency(transmission); });
+  return std::ranges::upper_bound(jobs_, urgency(transmission), {},
+                                  [&](const auto& job) { return urgency(job->transmission); });
 }
 
 MonoTime Sender::wake(MonoTime now) const {
   if (jobs_.empty()) return kNever;
-  const bool is_hurried = jobs_.front().transmission.priority == Priority::kOnAir &&
-                          jobs_.back().transmission.priority != Priority::kOnAir;
-  const Duration run_ahead = std::clamp(jobs_.front().transmission.run_ahead, kRunAhead, kLongestRunAhead);
+  const bool is_hurried = jobs_.front()->transmission.priority == Priority::kOnAir &&
+                          jobs_.back()->transmission.priority != Priority::kOnAir;
+  const Duration run_ahead = std::clamp(jobs_.front()->transmission.run_ahead, kRunAhead, kLongestRunAhead);
   return next_batch_ <= now + (is_hurried ? kHurriedRunAhead : run_ahead) ? now : next_batch_;
 }
 
 Duration Sender::lag(MonoTime now) const {
   Duration lag{};
-  for (const Job& job : jobs_) lag = std::max(lag, now - job.transmission.finish_by);
+  for (const auto& job : jobs_) lag = std::max(lag, now - job->transmission.finish_by);
   return lag;
 }
 
@@ -114,9 +136,9 @@ bool Sender::is_sending(Id flow, FrameNumber frame, Id peer) const {
   const auto goes_to_peer = [&](const SymbolGroup& group) {
     return std::ranges::count(group.lanes, peer, &Lane::peer) > 0;
   };
-  return std::ranges::any_of(jobs_, [&](const Job& job) {
-    return job.transmission.flow == flow && job.transmission.frame == frame &&
-           std::ranges::any_of(job.transmission.groups, goes_to_peer);
+  return std::ranges::any_of(jobs_, [&](const auto& job) {
+    return job->transmission.flow == flow && job->transmission.frame == frame &&
+           std::ranges::any_of(job->transmission.groups, goes_to_peer);
   });
 }
 
@@ -139,31 +161,31 @@ bool Sender::prepare(Job& job) {
 Sender::Handful Sender::handful() const {
   std::array<std::size_t, kMaxPaths + 1> on_path{};
   Handful handful;
-  for (const Job& job : jobs_) {
-    const std::size_t packet_bytes = payload_bytes(*job.transmission.grain) + kPacketOverhead;
-    std::size_t sent = job.offset;
-    for (const SymbolGroup& group : std::span(job.transmission.groups).subspan(job.group)) {
+  for (const auto& job : jobs_) {
+    const std::size_t packet_bytes = payload_bytes(*job->transmission.grain) + kPacketOverhead;
+    std::size_t sent = job->offset;
+    for (const SymbolGroup& group : std::span(job->transmission.groups).subspan(job->group)) {
       const std::size_t bytes = (group.indexes.size() - std::exchange(sent, 0)) * packet_bytes;
       for (const Lane& lane : group.lanes) {
         if ((on_path[lane.path] += bytes) > kHandfulBytes) return handful;
       }
     }
     ++handful.jobs;
-    handful.packets += job.packets_left;
+    handful.packets += job->packets_left;
   }
   return handful;
 }
 
-std::vector<Sender::Step> Sender::step(MonoTime now) {
+std::span<const Sender::Step> Sender::step(MonoTime now) {
+  steps_.clear();
   const auto [jobs, packets] = handful();
   const bool is_all = jobs == jobs_.size();
-  if (jobs <= 1 && !is_all) return {step_front(now, true)};
+  if (jobs <= 1 && !is_all) return {&steps_.emplace_back(step_front(now, true)), 1};
   pace(now, is_all ? 0 : packets);
-  std::vector<Step> steps;
   for (std::size_t ended = 0; ended < jobs && !jobs_.empty();)
-    ended += steps.emplace_back(step_front(now, false)).ended ? 1 : 0;
+    ended += steps_.emplace_back(step_front(now, false)).ended ? 1 : 0;
   outbox_.flush();
-  return steps;
+  return steps_;
 }
 
 void Sender::pace(MonoTime now, std::size_t packets) {
@@ -172,7 +194,7 @@ void Sender::pace(MonoTime now, std::size_t packets) {
 }
 
 Sender::Step Sender::step_front(MonoTime now, bool is_paced) {
-  Job& job = jobs_.front();
+  Job& job = *jobs_.front();
   Step step{job.transmission.flow, job.transmission.frame, now < job.transmission.deadline && prepare(job)};
   if (step.sent) {
     const std::size_t packets = send_batch(job, kit_.timebase.show(now), is_paced);
@@ -183,16 +205,23 @@ Sender::Step Sender::step_front(MonoTime now, bool is_paced) {
   }
   step.ended = !step.sent || job.packets_left == 0;
   if (step.ended) {
-    // On a thread that cannot keep up, less urgent jobs never reach the front, and would keep their pictures.
     const Priority priority = job.transmission.priority;
-    jobs_.pop_front();
-    kit_.counters.add(Count::kFramesTooLate, jobs_.remove_if([&](const Job& other) {
-      return other.transmission.priority > priority && other.transmission.deadline <= now;
-    }));
+    retire(std::move(jobs_.front()));
+    jobs_.erase(jobs_.begin());
+    drop_overdue(now, priority);
   } else if (is_paced && takes_turns(job.transmission)) {
-    jobs_.splice(place_for(job.transmission), jobs_, jobs_.begin());
+    std::rotate(jobs_.begin(), jobs_.begin() + 1, place_for(job.transmission));
   }
   return step;
+}
+
+/// On a thread that cannot keep up, less urgent jobs never reach the front, and would keep their pictures.
+void Sender::drop_overdue(MonoTime now, Priority less_urgent_than) {
+  for (auto& job : jobs_) {
+    if (job->transmission.priority > less_urgent_than && job->transmission.deadline <= now)
+      retire(std::move(job));
+  }
+  kit_.counters.add(Count::kFramesTooLate, std::erase(jobs_, nullptr));
 }
 
 /// Adds the first `count` of these symbols to the encryptor's batch.
@@ -239,9 +268,9 @@ std::size_t Sender::send_batch(Job& job, ShowTime now, bool is_paced) {
 Duration Sender::time_for(std::size_t packets, MonoTime from) const {
   Duration span = Duration::max();
   std::size_t ahead = 0;
-  for (const Job& job : jobs_) {
-    ahead += job.packets_left;
-    span = std::min(span, (job.transmission.finish_by - from) * static_cast<Duration::rep>(packets) /
+  for (const auto& job : jobs_) {
+    ahead += job->packets_left;
+    span = std::min(span, (job->transmission.finish_by - from) * static_cast<Duration::rep>(packets) /
                               static_cast<Duration::rep>(ahead));
   }
   return std::max(span, 0ns);

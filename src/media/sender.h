@@ -1,8 +1,6 @@
 // Sends frames: the most urgent first, at an even pace, and never after their time.
 #pragma once
 
-#include <list>
-
 #include "media/erasure.h"
 #include "media/grain.h"
 #include "media/outbox.h"
@@ -38,6 +36,8 @@ class Sender {
   explicit Sender(WorkerKit& kit) : kit_(kit), outbox_(kit) {}
 
   void add(Transmission transmission);
+  /// The groups of a frame that has left, whose memory may serve for the next.
+  std::vector<SymbolGroup> spare_groups();
   /// Whether that frame has yet to leave, and would take this one as soon and as surely as it would go alone.
   bool could_take(Id flow, const Transmission& rider) const;
   /// Sends a small frame in the batches of that flow's frame of the same number, one of `rows` in each. It
@@ -53,8 +53,8 @@ class Sender {
     bool ended = false;
   };
   /// Sends one batch, or a handful of small frames, so that the time is read again before the next.
-  /// Call it when `wake()` has come.
-  std::vector<Step> step(MonoTime now);
+  /// Call it when `wake()` has come. The result is good until the next step.
+  std::span<const Step> step(MonoTime now);
   bool is_sending(Id flow, FrameNumber frame, Id peer) const;
   /// When there is next something to do.
   MonoTime wake(MonoTime now) const;
@@ -72,9 +72,15 @@ class Sender {
     Id placed_as{};
     std::unique_ptr<Job> rider;  ///< Its groups lie beside this job's, and are empty where it has no seat.
   };
+  using Jobs = std::vector<std::unique_ptr<Job>>;
+
+  std::unique_ptr<Job> job_for(Transmission transmission);
+  /// Lets go of its frame, and keeps its memory for another.
+  void retire(std::unique_ptr<Job> job);
+  void drop_overdue(MonoTime now, Priority less_urgent_than);
   static bool takes_rider(const Job& job, Id flow, const Transmission& rider);
   /// Behind all that are as urgent.
-  std::list<Job>::iterator place_for(const Transmission& transmission);
+  Jobs::iterator place_for(const Transmission& transmission);
   bool prepare(Job& job);
   /// As many of the first jobs as may leave together.
   struct Handful {
@@ -91,7 +97,9 @@ class Sender {
 
   WorkerKit& kit_;
   Outbox outbox_;
-  std::list<Job> jobs_;
+  Jobs jobs_;  ///< In the order of their turns.
+  Jobs retired_;
+  std::vector<Step> steps_;
   struct {
     MonoTime at;  ///< By its pace.
     std::size_t packets = 0;

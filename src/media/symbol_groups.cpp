@@ -15,7 +15,6 @@ struct Turn {
   std::uint32_t end = 0;
   std::uint32_t order = 0;
 };
-using Places = RowTrade::Places;
 using Turns = boost::container::small_vector<Turn, kMaxRows>;
 
 Rows lowest_of(Rows rows) { return rows & -rows; }
@@ -50,7 +49,7 @@ void add_whole_rows(Turns& turns, const Shape& shape, Rows rows, std::uint32_t m
   }
 }
 
-void add_even_batches(Turns& turns, const Shape& shape, const Places& traded, Rows rows,
+void add_even_batches(Turns& turns, const Shape& shape, const RowTrade::Result& traded, Rows rows,
                       std::uint32_t batch) {
   const bool ends_in_padding = traded[std::bit_width(rows) - 1] == shape.data_rows - 1;
   const std::uint32_t places = count_rows(rows) * shape.blocks -
@@ -62,8 +61,8 @@ void add_even_batches(Turns& turns, const Shape& shape, const Places& traded, Ro
   }
 }
 
-void list_symbols(const Shape& shape, const Places& traded, Rows rows, std::uint32_t first, std::uint32_t end,
-                  std::vector<std::uint32_t>& indexes) {
+void list_symbols(const Shape& shape, const RowTrade::Result& traded, Rows rows, std::uint32_t first,
+                  std::uint32_t end, std::vector<std::uint32_t>& indexes) {
   std::uint32_t row_begins = 0;
   for_each_row(rows, [&](std::uint32_t row) {
     const std::uint32_t row_ends = row_begins + shape.blocks;
@@ -76,16 +75,17 @@ void list_symbols(const Shape& shape, const Places& traded, Rows rows, std::uint
 }
 
 std::vector<SymbolGroup> groups_of(Turns& turns, const std::vector<RowShare>& shares, const Shape& shape,
-                                   const Places& traded) {
+                                   const RowTrade::Result& traded, std::vector<SymbolGroup> groups = {}) {
   for (Turn& turn : turns) {
     turn.order = shape.index(std::countr_zero(without_lowest(turn.rows, turn.first / shape.blocks)),
                              turn.first % shape.blocks);
   }
   std::ranges::sort(turns, {}, &Turn::order);
-  std::vector<SymbolGroup> groups;
-  groups.reserve(turns.size());
-  for (const Turn& turn : turns) {
-    SymbolGroup& group = groups.emplace_back();
+  groups.resize(turns.size());
+  for (auto next = groups.begin(); const Turn& turn : turns) {
+    SymbolGroup& group = *next++;
+    group.indexes.clear();
+    group.lanes.clear();
     group.indexes.reserve(turn.end - turn.first);
     list_symbols(shape, traded, turn.rows, turn.first, turn.end, group.indexes);
     const auto takes = [&](const RowShare& share) { return (share.rows & turn.rows) != 0; };
@@ -112,8 +112,8 @@ void RowTrade::add_copy(std::span<const RowShare> shares, Id first_replica) {
   if (at_first != all) at_first_ |= at_first;
 }
 
-Places RowTrade::places(const Shape& shape) const {
-  Places places;
+RowTrade::Result RowTrade::result(const Shape& shape) const {
+  RowTrade::Result places;
   std::iota(places.begin(), places.end(), 0);
   Rows parity = tradable_ & at_first_ & ~first_rows(shape.data_rows);
   Rows data = tradable_ & ~at_first_ & first_rows(shape.data_rows);
@@ -134,12 +134,13 @@ std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, cons
   Turns turns;
   for_each_alike(shares,
                  [&](Rows rows, Rows /*on_paths*/) { add_whole_rows(turns, shape, rows, most_rows); });
-  return groups_of(turns, shares, shape, trade.places(shape));
+  return groups_of(turns, shares, shape, trade.result(shape));
 }
 
 std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
-                                    std::size_t symbol_bytes, const RowTrade& trade) {
-  const Places traded = trade.places(shape);
+                                    std::size_t symbol_bytes, const RowTrade& trade,
+                                    std::vector<SymbolGroup> spare) {
+  const RowTrade::Result traded = trade.result(shape);
   const auto batch = static_cast<std::uint32_t>(Encryptor::batch_packets(symbol_bytes));
   Turns turns;
   for_each_alike(shares, [&](Rows rows, Rows on_paths) {
@@ -147,7 +148,7 @@ std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const S
     if (between == 0) return add_even_batches(turns, shape, traded, rows, batch);
     add_whole_rows(turns, shape, rows, std::max(1U, batch / shape.blocks));
   });
-  return groups_of(turns, shares, shape, traded);
+  return groups_of(turns, shares, shape, traded, std::move(spare));
 }
 
 std::vector<SymbolGroup> seat_rows(std::vector<SymbolGroup> rows, std::span<const SymbolGroup> groups) {

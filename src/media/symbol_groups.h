@@ -22,8 +22,8 @@ class RowTrade {
   void add_copy(std::span<const RowShare> shares, Id first_replica);
 
   /// The row that leaves in place of each.
-  using Places = std::array<std::uint8_t, kMaxRows>;
-  Places places(const Shape& shape) const;
+  using Result = std::array<std::uint8_t, kMaxRows>;
+  Result result(const Shape& shape) const;
 
  private:
   Rows at_first_ = 0;
@@ -36,9 +36,10 @@ std::vector<SymbolGroup> group_symbols(const std::vector<RowShare>& shares, cons
                                        std::uint32_t most_rows = kMaxRows, const RowTrade& trade = {});
 /// The same, in as few batches as leave each path's packets in the order of the table. A block's symbols are
 /// then as far apart as can be. A path's lanes take turns, so that when a router has died, a long run of loss
-/// falls partly on packets that were lost anyway.
+/// falls partly on packets that were lost anyway. The result takes the memory of `spare`.
 std::vector<SymbolGroup> interleave(const std::vector<RowShare>& shares, const Shape& shape,
-                                    std::size_t symbol_bytes, const RowTrade& trade = {});
+                                    std::size_t symbol_bytes, const RowTrade& trade = {},
+                                    std::vector<SymbolGroup> spare = {});
 
 /// Gives each of a small frame's `rows` a seat at the front of one of a large frame's `groups`, which goes
 /// down that row's lanes and keeps it a run of loss from the next. The result has a place for each of

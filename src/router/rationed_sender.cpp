@@ -84,7 +84,7 @@ bool RationedSender::is_sending(MonoTime now, Id flow, FrameNumber frame, Id rec
   return sender_.is_sending(flow, frame, receiver);
 }
 
-std::vector<Sender::Step> RationedSender::step(MonoTime now) {
+std::span<const Sender::Step> RationedSender::step(MonoTime now) {
   if (now >= next_turn_) {
     next_turn_ = kNever;
     for (auto& [flow, of_flow] : rations_) {
@@ -94,7 +94,7 @@ std::vector<Sender::Step> RationedSender::step(MonoTime now) {
     std::erase_if(rations_, [](const auto& entry) { return entry.second.empty(); });
   }
   if (sender_.wake(now) > now) return {};
-  std::vector<Sender::Step> steps = sender_.step(now);
+  const auto steps = sender_.step(now);
   for (const Sender::Step& step : steps) {
     for (auto& [receiver, ration] : rations_[step.flow]) {
       MonoTime& settled = ration.settled[step.frame];

@@ -16,7 +16,7 @@ class RationedSender {
   // As in Sender.
 
   void add(Transmission transmission);
-  std::vector<Sender::Step> step(MonoTime now);
+  std::span<const Sender::Step> step(MonoTime now);
   MonoTime wake(MonoTime now) const {
     return next_turn_ <= now ? now : std::min(next_turn_, sender_.wake(now));
   }

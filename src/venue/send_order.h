@@ -23,7 +23,7 @@ struct SendOrder {
 /// One copy of a frame that has been sent.
 struct Copy {
   Id hub{};
-  std::vector<Id> holders;
+  Peers holders;
   int paths = 0;        ///< Counting one of a twin that keeps apart.
   Duration quickest{};  ///< As in its Route.
   MonoTime sent_by;
@@ -48,7 +48,7 @@ struct Copy {
   /// It must be in time for the order, or no later than the order's `own` copy would be. It must also survive
   /// the failures that that one would, and lie mostly where the subscribers can get at it.
   bool serves(const SendOrder& order, MonoTime due, const Copy& own) const {
-    const auto held_by = [&](const std::vector<Id>& nodes) {
+    const auto held_by = [&](const auto& nodes) {
       return std::ranges::count_if(holders, [&](Id id) { return std::ranges::count(nodes, id) > 0; });
     };
     return arrival <= std::max(due - FrameTimeline::kRouterHandling, own.arrival) &&
@@ -57,6 +57,8 @@ struct Copy {
            (!order.subscribers.empty() || held_by(order.route.peers()) > 0);
   }
 };
+
+using Copies = boost::container::small_vector<Copy, 2>;
 
 struct VenuePlan {
   ShowPtr show;

@@ -97,10 +97,11 @@ void SliceSender::add(MonoTime now, const VenuePlan& plan, const Slice& slice) {
   started->slices.push_back(slice.grain);
 }
 
-std::vector<Copy> SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture) {
-  auto entry = started_.extract({frame, flow});
-  if (!entry) return {};
-  Started& started = entry.mapped();
+Copies SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture) {
+  const auto entry = started_.find({frame, flow});
+  if (entry == started_.end()) return {};
+  Started started = std::move(entry->second);
+  started_.erase(entry);
   const Shape shape(picture->bytes, picture->symbol_bytes);
   if (started.slices.empty() || !is_worth_slicing(shape) || !started.is_start_of(*picture)) return {};
 
@@ -125,8 +126,8 @@ MonoTime SliceSender::next_whole() const {
 }
 
 void SliceSender::keep_only(FrameNumber first, FrameNumber last) {
-  std::erase_if(started_,
-                [&](const auto& entry) { return entry.first.first < first || entry.first.first > last; });
+  started_.erase(started_.begin(), started_.lower_bound({first, Id{}}));
+  started_.erase(started_.lower_bound({last + 1, Id{}}), started_.end());
 }
 
 }  // namespace framelock

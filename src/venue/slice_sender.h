@@ -1,6 +1,8 @@
 // Sends the start of a frame while its camera is still delivering the rest (docs/media.md, "Slices").
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "media/sender.h"
 #include "venue/send_order.h"
 
@@ -30,7 +32,7 @@ class SliceSender {
   bool has_started(Id flow, FrameNumber frame) const { return started_.contains({frame, flow}); }
   /// Sends the rest of the frame and its parity, if the slices that have left are the start of this very
   /// picture. Returns the copies that are then on their way.
-  std::vector<Copy> finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture);
+  Copies finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture);
   /// When the next frame of which slices have left should be whole. It may be past.
   MonoTime next_whole() const;
   /// Gives up on frames outside this range, which their cameras never finished.
@@ -40,7 +42,7 @@ class SliceSender {
   struct Started {
     Transmission load;  ///< What all of its transmissions share.
     std::vector<Route> routes;
-    std::vector<Copy> copies;  ///< One for each route.
+    Copies copies;  ///< One for each route.
     std::vector<GrainPtr> slices;
     MonoTime whole_at;
 
@@ -55,8 +57,8 @@ class SliceSender {
 
   WorkerKit& kit_;
   Sender& sender_;
-  std::map<std::pair<FrameNumber, Id>, Started> started_;
-  std::map<Id, std::uint8_t> last_scans_;
+  boost::container::flat_map<std::pair<FrameNumber, Id>, Started> started_;
+  boost::container::flat_map<Id, std::uint8_t> last_scans_;
 };
 
 }  // namespace framelock

@@ -363,7 +363,7 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   order.has_room = hubs_[subscriber->site].controller.has_room_to_spare();
   // A production's only router in a hub is the first for that hub's receivers.
   order.route.first_replica = order.subscribers.size() == 1 ? subscriber->id : subscription.first_replica;
-  const std::vector<Id> reached = order.route.peers();
+  const Peers reached = order.route.peers();
   std::erase_if(order.subscribers, [&](Id node) { return std::ranges::count(reached, node) == 0; });
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
   const Flow& flow = node_.show().flows.at(subscription.flow);

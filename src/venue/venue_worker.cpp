@@ -30,20 +30,6 @@ bool are_alike(const SendOrder& one, const SendOrder& other) {
          one.route.part == other.route.part;
 }
 
-/// A copy for each route, and the `shares` that are dealt already.
-std::vector<SymbolGroup> deal_copies(std::span<const Route> routes, std::vector<RowShare> shares,
-                                     const Shape& shape, std::uint64_t turn, std::size_t symbol_bytes) {
-  RowTrade trade;
-  trade.add_copy(shares, {});
-  for (const Route& route : routes) {
-    const std::vector<RowShare> copy = allot_rows(route, shape, turn);
-    trade.add_copy(copy, route.first_replica);
-    shares.insert(shares.end(), copy.begin(), copy.end());
-  }
-  return shape.is_spaced ? group_symbols(shares, shape, 1, trade)
-                         : interleave(shares, shape, symbol_bytes, trade);
-}
-
 }  // namespace
 
 VenueWorker::VenueWorker(Node& node, int index, WorkerCommons& commons, const Latest<VenuePlan>& plan,
@@ -98,23 +84,39 @@ void VenueWorker::refresh(MonoTime now) {
   if (shared_plan_.is_newest(plan_)) return;
   const auto last = std::exchange(plan_, shared_plan_.get());
   kit_.show = plan_->show;
-  if (!last || last->show != plan_->show) find_synthetic();
-  for (const auto& [flow, orders] : plan_->orders) {
-    const auto* before = last ? lookup(last->orders, flow) : nullptr;
-    if (before != nullptr && std::ranges::equal(*before, orders, are_alike)) continue;
-    fill_late_orders(now, flow);
+  if (!last || last->show != plan_->show) {
+    find_synthetic();
+    for (auto& [flow, source] : sources_) configure(flow, source);
   }
+  for (auto& [flow, source] : sources_) {
+    if (!source.orders.empty() && !plan_->orders.contains(flow)) source.orders = {};
+  }
+  for (const auto& [flow, orders] : plan_->orders) {
+    Source& source = source_of(flow);
+    if (source.config != nullptr &&
+        !std::ranges::equal(std::exchange(source.orders, orders), orders, are_alike))
+      fill_late_orders(now, flow);
+  }
+}
+
+VenueWorker::Source& VenueWorker::source_of(Id flow) {
+  const auto [entry, is_new] = sources_.try_emplace(flow);
+  if (is_new) configure(flow, entry->second);
+  return entry->second;
+}
+
+void VenueWorker::configure(Id flow, Source& source) const {
+  source.config = lookup(plan_->show->flows, flow);
+  source.placed_as = placed_as(*plan_->show, flow);
 }
 
 void VenueWorker::fill_late_orders(MonoTime now, Id flow) {
   next_turns_.erase(flow);
-  if (auto* frames = lookup(history_, flow)) {
-    for (Captured& captured : *frames) fill_orders(now, captured, true);
-  }
+  for (CapturedFrame& captured : source_of(flow).frames) fill_orders(now, captured, true);
 }
 
 /// Sends a frame of a backlog, or else has its flow looked at again when it could.
-void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder& order,
+void VenueWorker::send_in_turn(MonoTime now, CapturedFrame& captured, const SendOrder& order,
                                ShowTime held_until) {
   const BacklogPacer::Turn turn = pacer_.turn_of(kit_.rate, kit_.workers, order, captured.frame, now);
   if (turn.start > now) {
@@ -127,11 +129,11 @@ void VenueWorker::send_in_turn(MonoTime now, Captured& captured, const SendOrder
   Route route = order.route;
   const Duration pacing = route.narrow(Supply::whole(kit_.rate), frame_due - now).pacing;
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
-  Transmission load = transmission(captured, now + std::min(pacing, turn.end - turn.start));
-  load.deadline = frame_due - route.quickest;
-  load.groups = deal_copies({&route, 1}, {}, shape, captured.frame, captured.grain->symbol_bytes);
-  captured.copies.emplace_back(order.hub, route, load.finish_by);
-  backlog_sender_.add(std::move(load));
+  Load load{transmission(captured, now + std::min(pacing, turn.end - turn.start)), {&route}};
+  load.transmission.deadline = frame_due - route.quickest;
+  load.transmission.groups = deal(load, shape, captured.frame);
+  captured.copies.emplace_back(order.hub, route, load.transmission.finish_by);
+  backlog_sender_.add(std::move(load.transmission));
 }
 
 void VenueWorker::find_synthetic() {
@@ -151,7 +153,7 @@ void VenueWorker::find_synthetic() {
 }
 
 void VenueWorker::on_relock() {
-  history_.clear();
+  for (auto& [flow, source] : sources_) source.frames = {};
   early_sounds_.clear();
   scanning_.clear();
   next_capture_ = 0;
@@ -161,16 +163,22 @@ void VenueWorker::on_run(MonoTime /*now*/, const PacketRun& run) {
   kit_.counters.add(Count::kMalformed, run.size);  // Nobody has reason to send here.
 }
 
+void VenueWorker::forget_old_frames(MonoTime now) {
+  const FrameNumber oldest = kit_.rate.frame_from(kit_.timebase.show(now) - plan_->history);
+  erase_if(sources_, [&](auto& entry) {
+    Source& source = entry.second;
+    source.frames.forget_before(oldest);
+    return source.config == nullptr && !source.frames.has_any_from(oldest);
+  });
+  slice_sender_.keep_only(oldest, kit_.rate.frame_at(kit_.timebase.show(now) + 1s));
+}
+
 MonoTime VenueWorker::on_poll(MonoTime now) {
   note_lag(now, sender_.lag(now));
   const Rate rate = plan_->show->rate;
   if (kit_.timebase.show(now) >= rate.capture(next_capture_)) {
     // The old frames go first, so that catching up after a stall takes no more memory than usual.
-    const FrameNumber oldest = rate.frame_from(kit_.timebase.show(now) - plan_->history);
-    for (auto& [flow, frames] : history_) {
-      while (!frames.empty() && frames.front().frame < oldest) frames.pop_front();
-    }
-    slice_sender_.keep_only(oldest, rate.frame_at(kit_.timebase.show(now) + 1s));
+    forget_old_frames(now);
     resend_credit_packets_ -= std::max(resend_credit_packets_ - kLeastResendSavingsPackets, 0.0) *
                               to_seconds(rate.period()) / to_seconds(kResendSavingTime);
     capture_synthetic(now);
@@ -178,10 +186,10 @@ MonoTime VenueWorker::on_poll(MonoTime now) {
   }
   take_scanned(now);
   // In this order, no frame can overtake its own slices.
-  std::vector<Captured> delivered = delivered_.take();
+  std::vector<CapturedFrame> delivered = delivered_.take();
   for (const Slice& slice : slices_.take()) slice_sender_.add(now, *plan_, slice);
-  for (Captured& captured : delivered) {
-    const Flow* flow = lookup(plan_->show->flows, captured.flow);
+  for (CapturedFrame& captured : delivered) {
+    const Flow* flow = source_of(captured.flow).config;
     if (flow != nullptr && flow->essence == Essence::kProxy && kit_.observer->is_camera_off(flow->source))
       continue;
     take(now, std::move(captured));
@@ -227,14 +235,14 @@ void VenueWorker::capture_synthetic(MonoTime now) {
       const std::size_t bytes = synthetic_bytes(camera, source, show.rate, frame);
       const SyntheticLabel label{frame, show.rate.capture(frame) - clock_error, camera.id,
                                  static_cast<std::uint32_t>(bytes)};
-      Captured captured{camera.id, frame, make_synthetic(kit_.pool, version_of(pack(label)), label)};
+      CapturedFrame captured{camera.id, frame, make_synthetic(kit_.pool, version_of(pack(label)), label)};
       source.scans&& captured.grain ? scan_synthetic(std::move(captured)) : keep(now, std::move(captured));
     }
   }
   next_capture_ = newest + 1;
 }
 
-void VenueWorker::scan_synthetic(Captured captured) {
+void VenueWorker::scan_synthetic(CapturedFrame captured) {
   const ShowTime capture = kit_.rate.capture(captured.frame);
   const Duration period = kit_.rate.period();
   const Grain& grain = *captured.grain;
@@ -259,29 +267,30 @@ void VenueWorker::take_scanned(MonoTime now) {
     if (const Slice* slice = std::get_if<Slice>(&next)) {
       slice_sender_.add(now, *plan_, *slice);
     } else {
-      keep(now, std::get<Captured>(std::move(next)));
+      keep(now, std::get<CapturedFrame>(std::move(next)));
     }
   }
 }
 
-void VenueWorker::take(MonoTime now, Captured captured) {
-  if (auto earlier = early_sounds_.extract(captured.flow)) keep(now, std::move(earlier.mapped()));
+void VenueWorker::take(MonoTime now, CapturedFrame&& captured) {
+  if (const auto earlier = early_sounds_.find(captured.flow); earlier != early_sounds_.end()) {
+    keep(now, std::move(earlier->second));
+    early_sounds_.erase(earlier);
+  }
   if (wait_for_picture(now, captured) <= now) return keep(now, std::move(captured));
   early_sounds_.emplace(captured.flow, std::move(captured));
 }
 
 /// Until when. A sound waits only for a picture that is about to leave, and only with time in hand.
-MonoTime VenueWorker::wait_for_picture(MonoTime now, const Captured& captured) const {
-  const auto* orders = lookup(plan_->orders, captured.flow);
-  if (orders == nullptr) return now;
-  const Show& show = *plan_->show;
-  const Id picture = placed_as(show, captured.flow);
-  if (picture == captured.flow || !plan_->orders.contains(picture)) return now;
-  const auto* pictures = lookup(history_, picture);
-  if (pictures != nullptr && !pictures->empty() && pictures->back().frame >= captured.frame) return now;
+MonoTime VenueWorker::wait_for_picture(MonoTime now, const CapturedFrame& captured) const {
+  const Source* sound = lookup(sources_, captured.flow);
+  if (sound == nullptr || sound->orders.empty() || sound->placed_as == captured.flow) return now;
+  const Source* picture = lookup(sources_, sound->placed_as);
+  if (picture == nullptr || picture->orders.empty() || picture->frames.has_any_from(captured.frame))
+    return now;
 
   const Duration period = kit_.rate.period();
-  const Duration age = show.flows.at(captured.flow).intake + period / 4;
+  const Duration age = sound->config->intake + period / 4;
   const MonoTime until = kit_.timebase.mono(kit_.rate.capture(captured.frame) + age);
   const auto has_time = [&](const SendOrder& order) {
     return order.has_room && std::ranges::all_of(order.route.lanes, [&](const Lane& lane) {
@@ -289,8 +298,8 @@ MonoTime VenueWorker::wait_for_picture(MonoTime now, const Captured& captured) c
                     due(order, captured.frame);
            });
   };
-  const bool is_worth_it = show.flows.at(picture).intake <= age && until <= now + period;
-  return is_worth_it && std::ranges::all_of(*orders, has_time) ? until : now;
+  const bool is_worth_it = picture->config->intake <= age && until <= now + period;
+  return is_worth_it && std::ranges::all_of(sound->orders, has_time) ? until : now;
 }
 
 /// Returns when the next must go.
@@ -301,19 +310,18 @@ MonoTime VenueWorker::release_sounds(MonoTime now) {
       next = std::min(next, until);
       ++sound;
     } else {
-      keep(now, std::move(early_sounds_.extract(sound++).mapped()));
+      keep(now, std::move(sound->second));
+      sound = early_sounds_.erase(sound);
     }
   }
   return next;
 }
 
-void VenueWorker::keep(MonoTime now, Captured captured) {
-  auto& frames = history_[captured.flow];
+void VenueWorker::keep(MonoTime now, CapturedFrame&& captured) {
+  RecentFrames& frames = source_of(captured.flow).frames;
   const bool far_ahead = captured.frame > plan_->show->rate.frame_at(kit_.timebase.show(now) + 1s);
-  // One with a wrong timestamp may have come ahead of its turn.
-  const auto place = std::ranges::lower_bound(frames, captured.frame, {}, &Captured::frame);
   const bool is_empty = !captured.grain && captured.unbuilt.size() == 0;
-  if (is_empty || far_ahead || (place != frames.end() && place->frame == captured.frame)) {
+  if (is_empty || far_ahead || frames.find(captured.frame) != nullptr) {
     kit_.counters.add(Count::kFramesRefused);
     return;
   }
@@ -326,10 +334,10 @@ void VenueWorker::keep(MonoTime now, Captured captured) {
       {captured.flow, captured.frame, kit_.timebase.show(now) - plan_->show->rate.capture(captured.frame)});
   if (slice_sender_.has_started(captured.flow, captured.frame) && build(captured))
     captured.copies = slice_sender_.finish(now, captured.flow, captured.frame, captured.grain);
-  fill_orders(now, *frames.insert(place, std::move(captured)));
+  fill_orders(now, frames.add(std::move(captured)));
 }
 
-bool VenueWorker::build(Captured& captured) {
+bool VenueWorker::build(CapturedFrame& captured) {
   if (captured.unbuilt.size() > 0) {
     const Pieces pieces = std::exchange(captured.unbuilt, {});
     captured.grain = make_grain(kit_.pool, pieces.checksum(), pieces.parts());
@@ -342,7 +350,7 @@ MonoTime VenueWorker::due(const SendOrder& order, FrameNumber frame) const {
   return kit_.timebase.mono(FrameTimeline(kit_.rate, frame, order.subscription.delay).due());
 }
 
-Transmission VenueWorker::transmission(const Captured& captured, MonoTime finish_by) {
+Transmission VenueWorker::transmission(const CapturedFrame& captured, MonoTime finish_by) {
   return {.kind = PacketKind::kSource,
           .flow = captured.flow,
           .frame = captured.frame,
@@ -351,13 +359,13 @@ Transmission VenueWorker::transmission(const Captured& captured, MonoTime finish
           .finish_by = finish_by};
 }
 
-void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
-  const auto* orders = lookup(plan_->orders, captured.flow);
-  if (orders == nullptr) return;
-  const Flow* flow = lookup(plan_->show->flows, captured.flow);
-  const Supply supply = flow != nullptr ? Supply(kit_.rate, *flow) : Supply::whole(kit_.rate);
-  std::map<MonoTime, Load> loads;
-  for (const SendOrder& order : *orders) {
+void VenueWorker::fill_orders(MonoTime now, CapturedFrame& captured, bool is_late) {
+  const Source& source = source_of(captured.flow);
+  if (source.orders.empty()) return;
+  const Supply supply(kit_.rate, *source.config);
+  narrowed_.resize(std::max(narrowed_.size(), source.orders.size()));
+  boost::container::small_flat_map<MonoTime, Load, 2> loads;
+  for (const SendOrder& order : source.orders) {
     const MonoTime frame_due = due(order, captured.frame);
     const MonoTime deadline = frame_due - order.route.quickest;
     if (!order.subscription.covers(captured.frame) || order.route.lanes.empty() || deadline <= now) continue;
@@ -369,55 +377,65 @@ void VenueWorker::fill_orders(MonoTime now, Captured& captured, bool is_late) {
       }
     }
     if (!build(captured)) return;
-    const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
-    Route route = order.route;
+    Route& route = narrowed_[&order - source.orders.data()] = order.route;
     const Crossing crossing = route.narrow(supply, frame_due - now);
     const Copy own(order.hub, route, now + crossing.pacing);
     const auto sent = std::ranges::find_if(
         captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });
     const MonoTime sent_by =
         sent != captured.copies.end() && loads.contains(sent->sent_by) ? sent->sent_by : own.sent_by;
-    auto& [load, routes, top_ups, has_room] =
-        loads.try_emplace(sent_by, Load{transmission(captured, sent_by)}).first->second;
-    has_room = has_room && order.has_room;
-    load.deadline = std::max(load.deadline, deadline);
-    load.priority = std::min(load.priority, order.subscription.priority);
+    Load& load = loads.try_emplace(sent_by, Load{transmission(captured, sent_by)}).first->second;
+    load.has_room = load.has_room && order.has_room;
+    load.transmission.deadline = std::max(load.transmission.deadline, deadline);
+    load.transmission.priority = std::min(load.transmission.priority, order.subscription.priority);
     if (sent == captured.copies.end()) {
-      routes.push_back(std::move(route));
+      load.routes.push_back(&route);
       captured.copies.push_back(own);
     } else if (sent->part != Part::kAllRows && route.part == Part::kAllRows) {
-      std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape,
-                               turn_of(captured.flow, captured.frame)),
-                        std::back_inserter(top_ups));
+      const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
+      std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape, turn_of(load)),
+                        std::back_inserter(load.top_ups));
     }
   }
   for (auto& [sent_by, load] : loads) {
     load.transmission.run_ahead = (sent_by - now) / 3;
-    send(std::move(load));
+    if (!load.routes.empty() || !load.top_ups.empty()) send(load);
   }
 }
 
 /// A sound's is its picture's, so that their rows take the same lanes.
-std::uint64_t VenueWorker::turn_of(Id flow, FrameNumber frame) const {
-  return frame + static_cast<std::uint32_t>(placed_as(*plan_->show, flow));
+std::uint64_t VenueWorker::turn_of(const Load& load) {
+  return load.transmission.frame + static_cast<std::uint32_t>(source_of(load.transmission.flow).placed_as);
 }
 
-void VenueWorker::send(Load load) {
+std::vector<SymbolGroup> VenueWorker::deal(const Load& load, const Shape& shape, std::uint64_t turn) {
+  shares_ = load.top_ups;
+  RowTrade trade;
+  trade.add_copy(shares_, {});
+  for (const Route* route : load.routes) {
+    const std::vector<RowShare> copy = allot_rows(*route, shape, turn);
+    trade.add_copy(copy, route->first_replica);
+    shares_.insert(shares_.end(), copy.begin(), copy.end());
+  }
+  if (shape.is_spaced) return group_symbols(shares_, shape, 1, trade);
+  return interleave(shares_, shape, load.transmission.grain->symbol_bytes, trade, sender_.spare_groups());
+}
+
+void VenueWorker::send(Load& load) {
   Transmission& transmission = load.transmission;
-  const std::uint64_t turn = turn_of(transmission.flow, transmission.frame);
   std::size_t packets = 0;
-  const auto deal = [&](const Shape& shape) {
-    auto groups = deal_copies(load.routes, load.top_ups, shape, turn, transmission.grain->symbol_bytes);
+  const auto groups_for = [&](const Shape& shape) {
+    auto groups = deal(load, shape, turn_of(load));
     packets = packets_in(groups);
     return groups;
   };
   const Shape shape(transmission.grain->bytes, transmission.grain->symbol_bytes);
-  const Id picture = placed_as(*plan_->show, transmission.flow);
+  const Id picture = source_of(transmission.flow).placed_as;
   // A full queue has room only at the start of a period, which a sound that goes alone has to itself.
   const bool may_ride = picture != transmission.flow && shape.rows_in_a_run() > 1 && load.has_room &&
                         sender_.could_take(picture, transmission);
-  if (!may_ride || !sender_.add_rider(picture, transmission, deal(shape.spaced()))) {
-    transmission.groups = deal(shape);
+  if (!may_ride || !sender_.add_rider(picture, transmission, groups_for(shape.spaced()))) {
+    transmission.groups = groups_for(shape);
     sender_.add(std::move(transmission));
   }
   resend_credit_packets_ += kResendShare * static_cast<double>(packets);
@@ -426,12 +444,10 @@ void VenueWorker::send(Load load) {
 void VenueWorker::serve(MonoTime now, Resend request) {
   const Nack& nack = request.nack;
   SendOrder& order = request.order;
-  auto* frames = lookup(history_, nack.flow);
-  if (frames == nullptr) return;
-  const auto captured = std::ranges::find(*frames, nack.frame, &Captured::frame);
+  CapturedFrame* captured = source_of(nack.flow).frames.find(nack.frame);
   const MonoTime frame_due = due(order, nack.frame);
   const MonoTime deadline = frame_due - order.route.quickest;
-  if (captured == frames->end() || deadline <= now) return;
+  if (captured == nullptr || deadline <= now) return;
   // A router cannot tell a frame that is lost from one that waits its turn in a backlog, or has only just had
   // it.
   const auto copy = std::ranges::find(captured->copies, order.hub, &Copy::hub);
@@ -446,13 +462,15 @@ void VenueWorker::serve(MonoTime now, Resend request) {
   // Where much is missing, a new copy costs less, serves all in the hub, and is paced behind the live frames.
   const bool is_new_copy = repair > std::max(2 * symbols, kFewPackets);
   const std::size_t packets = is_new_copy ? symbols : repair;
-  const std::size_t kept = captured->resent_to.contains(order.hub) ? kResendsKeptInHand * packets : 0;
+  const bool is_first = std::ranges::count(captured->resent_to, order.hub) == 0;
+  const std::size_t kept = is_first ? 0 : kResendsKeptInHand * packets;
   if (static_cast<double>(packets + kept) > resend_credit_packets_) return;
-  captured->resent_to.insert(order.hub);
+  if (is_first) captured->resent_to.push_back(order.hub);
   resend_credit_packets_ -= static_cast<double>(packets);
   kit_.counters.add(Count::kPacketsResent, packets);
   if (is_new_copy) {
-    std::erase_if(captured->copies, [&](const Copy& lost) { return lost.hub == order.hub; });
+    const auto lost = std::ranges::remove(captured->copies, order.hub, &Copy::hub);
+    captured->copies.erase(lost.begin(), lost.end());
     return fill_orders(now, *captured, true);
   }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
-#include <set>
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <variant>
 
 #include "media/sender.h"
@@ -9,6 +9,7 @@
 #include "media/worker.h"
 #include "venue/backlog_pacer.h"
 #include "venue/intake.h"
+#include "venue/recent_frames.h"
 #include "venue/slice_sender.h"
 
 namespace framelock {
@@ -38,19 +39,18 @@ class VenueWorker final : public MediaWorker {
   void resend(Resend request);
 
  private:
-  struct Captured {
-    Id flow{};
-    FrameNumber frame = 0;
-    GrainPtr grain;
-    std::vector<Copy> copies;
-    std::set<Id> resent_to;  ///< Hubs.
-    Pieces unbuilt;          ///< In place of `grain`, until the frame is first sent.
+  /// All that the frames of one flow need on their way.
+  struct Source {
+    RecentFrames frames;
+    std::span<const SendOrder> orders;  ///< In the plan.
+    const Flow* config = nullptr;       ///< In its show. Null if it has been removed.
+    Id placed_as{};
   };
 
   /// All that is to leave of one frame at one pace, which is coded and encrypted together.
   struct Load {
     Transmission transmission;
-    std::vector<Route> routes;  ///< One for each copy.
+    boost::container::small_vector<const Route*, 4> routes;  ///< One for each copy.
     std::vector<RowShare> top_ups;
     bool has_room = true;  ///< As in all its orders.
   };
@@ -60,28 +60,33 @@ class VenueWorker final : public MediaWorker {
   void on_run(MonoTime now, const PacketRun& run) override;
   MonoTime on_poll(MonoTime now) override;
 
+  /// Good until it is called for a flow that is new.
+  Source& source_of(Id flow);
+  void configure(Id flow, Source& source) const;
+  void forget_old_frames(MonoTime now);
   void find_synthetic();
   void capture_synthetic(MonoTime now);
-  void scan_synthetic(Captured captured);
+  void scan_synthetic(CapturedFrame captured);
   void take_scanned(MonoTime now);
-  void take(MonoTime now, Captured captured);
-  MonoTime wait_for_picture(MonoTime now, const Captured& captured) const;
+  void take(MonoTime now, CapturedFrame&& captured);
+  MonoTime wait_for_picture(MonoTime now, const CapturedFrame& captured) const;
   MonoTime release_sounds(MonoTime now);
-  void keep(MonoTime now, Captured captured);
+  void keep(MonoTime now, CapturedFrame&& captured);
   /// Gives the frame its grain, if it has none yet. False if the pool has no room.
-  bool build(Captured& captured);
+  bool build(CapturedFrame& captured);
   void fill_late_orders(MonoTime now, Id flow);
-  void fill_orders(MonoTime now, Captured& captured, bool is_late = false);
-  std::uint64_t turn_of(Id flow, FrameNumber frame) const;
-  void send(Load load);
-  void send_in_turn(MonoTime now, Captured& captured, const SendOrder& order, ShowTime held_until);
+  void fill_orders(MonoTime now, CapturedFrame& captured, bool is_late = false);
+  std::uint64_t turn_of(const Load& load);
+  std::vector<SymbolGroup> deal(const Load& load, const Shape& shape, std::uint64_t turn);
+  void send(Load& load);
+  void send_in_turn(MonoTime now, CapturedFrame& captured, const SendOrder& order, ShowTime held_until);
   void serve(MonoTime now, Resend request);
   MonoTime due(const SendOrder& order, FrameNumber frame) const;
-  static Transmission transmission(const Captured& captured, MonoTime finish_by);
+  static Transmission transmission(const CapturedFrame& captured, MonoTime finish_by);
 
   const Latest<VenuePlan>& shared_plan_;
   Mailbox<Signal>& signals_;
-  Mailbox<Captured> delivered_;
+  Mailbox<CapturedFrame> delivered_;
   Mailbox<Slice> slices_;
   Mailbox<Resend> resends_;
 
@@ -89,15 +94,19 @@ class VenueWorker final : public MediaWorker {
   std::vector<Camera> synthetic_;               ///< The test signals.
   std::vector<std::pair<Id, TestTone>> tones_;  ///< Likewise, each with its camera if it has one.
   /// What test signals that scan have yet to deliver, and frames that came ahead of their time, by when.
-  std::multimap<ShowTime, std::variant<Slice, Captured>> scanning_;
+  std::multimap<ShowTime, std::variant<Slice, CapturedFrame>> scanning_;
   Sender sender_;
   Sender backlog_sender_;  ///< Apart, so that its pace never hurries the other's frames.
   BacklogPacer pacer_;
-  std::map<Id, MonoTime> next_turns_;  ///< Of the flows that have frames waiting.
+  boost::container::flat_map<Id, MonoTime> next_turns_;  ///< Of the flows that have frames waiting.
   SliceSender slice_sender_{kit_, sender_};
   bool awaits_sliced_frame_ = false;
-  std::map<Id, Captured> early_sounds_;  ///< Each waits a little for its picture, to ride with it.
-  std::map<Id, std::deque<Captured>> history_;
+  /// Each waits a little for its picture, to ride with it.
+  boost::container::flat_map<Id, CapturedFrame> early_sounds_;
+  boost::unordered_flat_map<Id, Source> sources_;
+  // These serve each frame in turn.
+  std::vector<Route> narrowed_;  ///< By order.
+  std::vector<RowShare> shares_;
   FrameNumber next_capture_ = 0;
   double resend_credit_packets_ = 0;
 };
