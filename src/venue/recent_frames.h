@@ -2,8 +2,11 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <variant>
 
 #include "media/pieces.h"
+#include "media/synthetic.h"
+#include "media/test_tone.h"
 #include "venue/send_order.h"
 
 namespace framelock {
@@ -12,7 +15,8 @@ struct CapturedFrame {
   Id flow{};
   FrameNumber frame = 0;
   GrainPtr grain;
-  Pieces unbuilt;             ///< In place of `grain`, until the frame is first sent.
+  /// In place of `grain` until the frame is first sent, which most never are.
+  std::variant<std::monostate, Pieces, SyntheticLabel, std::shared_ptr<const TestTone>> unbuilt;
   std::vector<Id> resent_to;  ///< Hubs.
   Copies copies;
 };

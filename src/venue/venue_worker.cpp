@@ -1,6 +1,5 @@
 #include "venue/venue_worker.h"
 
-#include "media/synthetic.h"
 #include "wire/packed.h"
 
 namespace framelock {
@@ -56,7 +55,7 @@ void VenueWorker::deliver(Id flow, FrameNumber frame, GrainPtr grain) {
 }
 
 void VenueWorker::deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) {
-  if (pieces.size() > kMaxFrameBytes) return deliver(flow, frame, nullptr);
+  if (pieces.size() == 0 || pieces.size() > kMaxFrameBytes) return deliver(flow, frame, nullptr);
   delivered_.post({.flow = flow, .frame = frame, .unbuilt = pieces});
   wake();
 }
@@ -148,7 +147,7 @@ void VenueWorker::find_synthetic() {
   tones_.clear();
   for (const Id id : show.sites.at(self.venue()).sounds) {
     const Sound& sound = show.sounds.at(id);
-    if (!sound.rtp) tones_.emplace_back(sound.camera, sound);
+    if (!sound.rtp) tones_.emplace_back(sound.camera, std::make_shared<const TestTone>(sound));
   }
 }
 
@@ -224,10 +223,10 @@ void VenueWorker::capture_synthetic(MonoTime now) {
   const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
   for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
     for (const auto& [camera, tone] : tones_) {
-      if (!kit_.takes(camera != Id{} ? camera : tone.source(), frame)) continue;
+      if (!kit_.takes(camera != Id{} ? camera : tone->source(), frame)) continue;
       if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
-      if (kit_.observer->is_camera_off(tone.source())) continue;
-      take(now, {tone.source(), frame, tone.make(kit_.pool, show.rate, frame)});
+      if (kit_.observer->is_camera_off(tone->source())) continue;
+      take(now, {.flow = tone->source(), .frame = frame, .unbuilt = tone});
     }
     for (const Camera& camera : synthetic_) {
       if (!kit_.takes(camera.id, frame) || kit_.observer->is_camera_off(camera.id)) continue;
@@ -235,20 +234,25 @@ void VenueWorker::capture_synthetic(MonoTime now) {
       const std::size_t bytes = synthetic_bytes(camera, source, show.rate, frame);
       const SyntheticLabel label{frame, show.rate.capture(frame) - clock_error, camera.id,
                                  static_cast<std::uint32_t>(bytes)};
-      CapturedFrame captured{camera.id, frame, make_synthetic(kit_.pool, version_of(pack(label)), label)};
-      source.scans&& captured.grain ? scan_synthetic(std::move(captured)) : keep(now, std::move(captured));
+      CapturedFrame captured{.flow = camera.id, .frame = frame, .unbuilt = label};
+      if (source.scans) {
+        scan_synthetic(std::move(captured), bytes);
+      } else {
+        keep(now, std::move(captured));
+      }
     }
   }
   next_capture_ = newest + 1;
 }
 
-void VenueWorker::scan_synthetic(CapturedFrame captured) {
+void VenueWorker::scan_synthetic(CapturedFrame captured, std::size_t bytes) {
   const ShowTime capture = kit_.rate.capture(captured.frame);
   const Duration period = kit_.rate.period();
-  const Grain& grain = *captured.grain;
-  const bool is_sliced = calls_for_slices(*plan_, captured.flow, captured.frame, period, grain.bytes);
-  for (std::uint32_t first = 0; is_sliced && first + Slice::kSymbols < grain.symbols.size();
+  const bool is_sliced =
+      calls_for_slices(*plan_, captured.flow, captured.frame, period, bytes) && build(captured);
+  for (std::uint32_t first = 0; is_sliced && first + Slice::kSymbols < captured.grain->symbols.size();
        first += Slice::kSymbols) {
+    const Grain& grain = *captured.grain;
     const auto symbols = std::span(grain.symbols).subspan(first, Slice::kSymbols);
     auto part = std::make_shared<const Grain>(Grain{symbols.size() * grain.symbol_bytes,
                                                     grain.symbol_bytes,
@@ -320,7 +324,7 @@ MonoTime VenueWorker::release_sounds(MonoTime now) {
 void VenueWorker::keep(MonoTime now, CapturedFrame&& captured) {
   RecentFrames& frames = source_of(captured.flow).frames;
   const bool far_ahead = captured.frame > plan_->show->rate.frame_at(kit_.timebase.show(now) + 1s);
-  const bool is_empty = !captured.grain && captured.unbuilt.size() == 0;
+  const bool is_empty = !captured.grain && std::holds_alternative<std::monostate>(captured.unbuilt);
   if (is_empty || far_ahead || frames.find(captured.frame) != nullptr) {
     kit_.counters.add(Count::kFramesRefused);
     return;
@@ -338,11 +342,17 @@ void VenueWorker::keep(MonoTime now, CapturedFrame&& captured) {
 }
 
 bool VenueWorker::build(CapturedFrame& captured) {
-  if (captured.unbuilt.size() > 0) {
-    const Pieces pieces = std::exchange(captured.unbuilt, {});
-    captured.grain = make_grain(kit_.pool, pieces.checksum(), pieces.parts());
-    if (!captured.grain) kit_.counters.add(Count::kFramesRefused);
+  if (std::holds_alternative<std::monostate>(captured.unbuilt)) return captured.grain != nullptr;
+  if (const auto* pieces = std::get_if<Pieces>(&captured.unbuilt)) {
+    captured.grain = make_grain(kit_.pool, pieces->checksum(), pieces->parts());
+  } else if (const auto* label = std::get_if<SyntheticLabel>(&captured.unbuilt)) {
+    captured.grain = make_synthetic(kit_.pool, version_of(pack(*label)), *label);
+  } else {
+    const TestTone& tone = *std::get<std::shared_ptr<const TestTone>>(captured.unbuilt);
+    captured.grain = tone.make(kit_.pool, kit_.rate, captured.frame);
   }
+  captured.unbuilt = {};
+  if (!captured.grain) kit_.counters.add(Count::kFramesRefused);
   return captured.grain != nullptr;
 }
 

@@ -5,7 +5,6 @@
 #include <variant>
 
 #include "media/sender.h"
-#include "media/test_tone.h"
 #include "media/worker.h"
 #include "venue/backlog_pacer.h"
 #include "venue/intake.h"
@@ -66,7 +65,7 @@ class VenueWorker final : public MediaWorker {
   void forget_old_frames(MonoTime now);
   void find_synthetic();
   void capture_synthetic(MonoTime now);
-  void scan_synthetic(CapturedFrame captured);
+  void scan_synthetic(CapturedFrame captured, std::size_t bytes);
   void take_scanned(MonoTime now);
   void take(MonoTime now, CapturedFrame&& captured);
   MonoTime wait_for_picture(MonoTime now, const CapturedFrame& captured) const;
@@ -91,8 +90,9 @@ class VenueWorker final : public MediaWorker {
   Mailbox<Resend> resends_;
 
   std::shared_ptr<const VenuePlan> plan_;
-  std::vector<Camera> synthetic_;               ///< The test signals.
-  std::vector<std::pair<Id, TestTone>> tones_;  ///< Likewise, each with its camera if it has one.
+  std::vector<Camera> synthetic_;  ///< The test signals.
+  /// Likewise, each with its camera if it has one.
+  std::vector<std::pair<Id, std::shared_ptr<const TestTone>>> tones_;
   /// What test signals that scan have yet to deliver, and frames that came ahead of their time, by when.
   std::multimap<ShowTime, std::variant<Slice, CapturedFrame>> scanning_;
   Sender sender_;
