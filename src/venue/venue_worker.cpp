@@ -413,9 +413,16 @@ void VenueWorker::fill_orders(MonoTime now, CapturedFrame& captured, bool is_lat
   }
 }
 
-/// A sound's is its picture's, so that their rows take the same lanes.
+/// A sound's is its picture's, so that their rows take the same lanes. So do all frames of a few packets,
+/// which then share batches, unless the paths are full and need the load spread as evenly as can be.
 std::uint64_t VenueWorker::turn_of(const Load& load) {
-  return load.transmission.frame + static_cast<std::uint32_t>(source_of(load.transmission.flow).placed_as);
+  constexpr std::size_t kMostSharingPackets = 4;
+  const Transmission& transmission = load.transmission;
+  const Id placed_as = source_of(transmission.flow).placed_as;
+  const Source* picture = lookup(sources_, placed_as);
+  const bool shares_batches = load.has_room && picture != nullptr && picture->config != nullptr &&
+                              usual_shape(*plan_->show, *picture->config).symbols <= kMostSharingPackets;
+  return transmission.frame + (shares_batches ? 0 : static_cast<std::uint32_t>(placed_as));
 }
 
 std::vector<SymbolGroup> VenueWorker::deal(const Load& load, const Shape& shape, std::uint64_t turn) {
