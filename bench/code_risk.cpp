@@ -2,6 +2,8 @@
 // sudden death and the gateway's learning of it. Each path loses packets on its own, in runs.
 // With --dies it is a path or a twin gateway that dies, and with --sliced the frame leaves in slices.
 // With --rides it goes in the batches of a picture of 750 kB, as a sound does.
+// With --resends the delay has time for two, for which router 1 asks: it is the first replica.
+// With --ideal it is the best that any code could do, in which any packets serve as well as any others.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -15,15 +17,19 @@ namespace {
 
 constexpr std::size_t kSymbolBytes = 1388;
 constexpr Id kFirstReplica{1};
+constexpr int kMostRouters = 6;
 constexpr std::uint32_t kOfPicture = ~0U;
 
 struct Options {
   int paths = 4;
+  std::uint32_t routers = 3;
   std::string dies = "router";
   std::uint32_t which = 1;  ///< Of the routers or paths.
   bool twins = false;
   bool sliced = false;
   bool rides = false;
+  bool resends = false;
+  double ideal = 0;  ///< Packets for each of data.
   double sudden_loss = 0;
   std::int64_t frames = 10'000'000;
 };
@@ -49,10 +55,22 @@ std::vector<SymbolGroup> ride(const Route& route, const Shape& shape) {
   return seats;
 }
 
+/// Paths take turns by the packet, and so do the routers on each.
+std::vector<SymbolGroup> ideal_groups(const Options& options, const Shape& shape) {
+  std::vector<SymbolGroup> groups;
+  for (std::uint32_t index = 0; index < options.ideal * shape.symbols; ++index) {
+    const Path path = index % options.paths;
+    const Lane lane{Id{1 + (index / options.paths + path) % options.routers}, static_cast<Path>(1 + path)};
+    groups.push_back({{index}, {lane}});
+  }
+  return groups;
+}
+
 void add_packets(const Options& options, const Shape& shape, double loss, Part part, PathPackets& paths) {
   Route route{.cover = Cover::kAnyPathOrPeer, .loss = loss, .part = part, .first_replica = kFirstReplica};
-  for (const Id peer : {Id{1}, Id{2}, Id{3}}) {
-    for (Path path = 1; path <= options.paths; ++path) route.lanes.push_back({peer, path});
+  route.counts_on_resends = options.resends && part == Part::kAllRows;
+  for (std::uint32_t peer = 1; peer <= options.routers; ++peer) {
+    for (Path path = 1; path <= options.paths; ++path) route.lanes.push_back({Id{peer}, path});
   }
   if (options.sliced && part != Part::kAllRows)
     route.own_paths = paths_of_twin(part, std::vector<Duration>(options.paths));
@@ -67,11 +85,13 @@ void add_packets(const Options& options, const Shape& shape, double loss, Part p
                     : options.rides ? ride(route, shape.spaced())
                                     : interleave(shares, shape, kSymbolBytes, trade),
                     std::back_inserter(groups));
+  if (options.ideal > 0) groups = ideal_groups(options, shape);
   for (const SymbolGroup& group : groups) {
     for (const Lane& lane : group.lanes) {
-      const bool is_doomed = options.dies == "path"   ? lane.path == options.which
-                             : options.dies == "twin" ? part == Part::kEvenRows
-                                                      : options.dies == "router" && lane.peer == Id{options.which};
+      const bool is_doomed = options.dies == "path" ? lane.path == options.which
+                             : options.dies == "twin"
+                                 ? part == Part::kEvenRows
+                                 : options.dies == "router" && lane.peer == Id{options.which};
       const std::size_t scan = 2 * static_cast<std::size_t>(lane.peer) + (part == Part::kOddRows ? 1 : 0);
       for (const std::uint32_t index : group.indexes)
         paths.at(lane.path - 1).push_back({index, is_doomed || index == kOfPicture, scan});
@@ -93,11 +113,35 @@ double bytes_ratio(const Options& options, const Shape& shape, double loss, bool
   return packets / shape.symbols;
 }
 
-std::int64_t frames_lost(const Options& options, const Shape& shape, double loss, double run) {
+/// A request and its answer each go down every path that is left. Returns how many of the `lacking` symbols
+/// are lost on all of them. Each resend meets the paths afresh, since it is a round trip after the last.
+int left_by_resend(const Options& options, int lacking, double loss, double run, std::mt19937_64& random) {
+  const int paths = options.paths - (options.dies == "path" ? 1 : 0);
+  const auto happens = [&](double chance) { return std::bernoulli_distribution(chance)(random); };
+  if (lacking == 0 || happens(std::pow(loss, paths))) return lacking;
+  std::vector<bool> lost(lacking, true);
+  for (int path = 0; path < paths; ++path) {
+    bool is_losing = happens(loss);
+    for (auto&& is_lost : lost) {
+      is_lost = is_lost && is_losing;
+      is_losing = is_losing ? !happens(1 / run) : happens(loss / (1 - loss) / run);
+    }
+  }
+  return static_cast<int>(std::ranges::count(lost, true));
+}
+
+std::int64_t frames_lost(const Options& options, Shape shape, double loss, double run) {
   const PathPackets paths = packets_of(options, shape, loss, options.twins || options.dies == "twin");
   loss = std::max(loss, options.sudden_loss);
   std::vector<int> copies(shape.index(kMaxRows, 0));
-  std::array<int, 8> parity_at{};  // By scan. A router that gets none of it cannot use those slices.
+  if (options.ideal > 0) {
+    shape.blocks = 1;
+    shape.data_rows = shape.symbols;
+  }
+  const bool is_asked_for =
+      options.resends && (options.dies != "router" || Id{options.which} != kFirstReplica);
+  // By scan. A router that gets none of it cannot use those slices.
+  std::array<int, 2 * (kMostRouters + 1)> parity_at{};
   std::vector<int> spare(shape.blocks, -static_cast<int>(shape.data_rows));
   for (auto index = shape.symbols; shape.is_padding(index); ++index) ++spare[shape.block_of(index)];
   for (const auto& path : paths) {
@@ -139,12 +183,14 @@ std::int64_t frames_lost(const Options& options, const Shape& shape, double loss
     for (std::size_t at = 0, count = options.sliced ? gone.size() : 0; at < count; ++at) {
       if (gone[at].index >= shape.symbols && --parity_left.at(gone[at].scan) == 0) lose_slices(gone[at].scan);
     }
-    bool is_lost = false;
+    int lacking = 0;
     for (const Sent& sent : gone)
-      is_lost |= --copies[sent.index] == 0 && --spare[shape.block_of(sent.index)] < 0;
+      lacking += --copies[sent.index] == 0 && --spare[shape.block_of(sent.index)] < 0 ? 1 : 0;
     for (const Sent& sent : gone) spare[shape.block_of(sent.index)] += copies[sent.index]++ == 0 ? 1 : 0;
     gone.clear();
-    lost += is_lost ? 1 : 0;
+    for (int resend = 0; is_asked_for && resend < 2; ++resend)
+      lacking = left_by_resend(options, lacking, loss, run, random);
+    lost += lacking > 0 ? 1 : 0;
   }
   return lost;
 }
@@ -163,6 +209,9 @@ int main(int argc, char** argv) {
   app.add_option("--paths", options.paths)->check(CLI::Range(1, 4));
   app.add_option("--dies", options.dies)->check(CLI::IsMember({"router", "path", "twin", "nothing"}));
   app.add_option("--which", options.which, "The router or path that dies");
+  app.add_option("--routers", options.routers)->check(CLI::Range(1, kMostRouters));
+  app.add_option("--ideal", options.ideal, "Packets for each of data")->check(CLI::Range(1.0, 4.0));
+  app.add_flag("--resends", options.resends);
   app.add_flag("--twins", options.twins);
   app.add_flag("--sliced", options.sliced);
   app.add_flag("--rides", options.rides);

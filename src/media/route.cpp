@@ -126,6 +126,8 @@ Crossing Route::narrow(Supply supply, Duration time_left) {
     seen.set(lane.path);
   }
   Crossing crossing = plan_crossing(supply, {ways.data(), ways.size()}, time_left);
+  counts_on_resends =
+      counts_on_resends && twice_resent_time(supply.rate(), {ways.data(), ways.size()}) <= time_left;
   if (own_paths.any() && std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); }) > 1)
     keep_apart(*this, crossing, time_left);
   std::erase_if(lanes, [&](const Lane& lane) { return !crossing.takes(lane.way); });

@@ -32,6 +32,13 @@ Shape draw_shape() {
   return {*rc::gen::inRange<std::size_t>(1, 2 << *rc::gen::inRange(8, 21)), kSymbolBytes};
 }
 
+std::uint32_t rows_without(const std::vector<RowShare>& shares, Path path, Id peer) {
+  Rows rows = 0;
+  for (const RowShare& share : shares)
+    rows |= share.lane.path == path || share.lane.peer == peer ? 0 : share.rows;
+  return count_rows(rows);
+}
+
 RC_GTEST_PROP(Protection, EnoughRowsOutliveAnyOnePathOrHolder, (std::uint32_t turn, bool duplicate)) {
   const int paths = *rc::gen::inRange(2, kMaxPaths + 1);
   const int peers = *rc::gen::inRange(1, 4);
@@ -39,15 +46,9 @@ RC_GTEST_PROP(Protection, EnoughRowsOutliveAnyOnePathOrHolder, (std::uint32_t tu
   route.protection = duplicate ? Protection::kDuplicate : Protection::kCoded;
   const Shape shape = draw_shape();
   const auto shares = allot_rows(route, shape, turn);
-  const auto rows_without = [&](Path path, Id peer) {
-    Rows rows = 0;
-    for (const RowShare& share : shares)
-      rows |= share.lane.path == path || share.lane.peer == peer ? 0 : share.rows;
-    return count_rows(rows);
-  };
   for (const Lane& lane : route.lanes) {
-    RC_ASSERT(rows_without(lane.path, Id{}) >= shape.data_rows);
-    RC_ASSERT(peers == 1 || rows_without(kLan, lane.peer) >= shape.data_rows);
+    RC_ASSERT(rows_without(shares, lane.path, Id{}) >= shape.data_rows);
+    RC_ASSERT(peers == 1 || rows_without(shares, kLan, lane.peer) >= shape.data_rows);
   }
 }
 
@@ -205,6 +206,110 @@ TEST(Protection, APathsLanesTakeTurnsInWholeRows) {
   EXPECT_EQ(
       interleave(allot_rows(route_of(4, 3, Cover::kAnyPathOrPeer), small, 0), small, kSymbolBytes).size(),
       12);
+}
+
+using Carried = std::map<Path, std::vector<std::pair<Id, std::uint32_t>>>;
+
+/// Each path's symbols in order, with the first peer that each goes to.
+Carried carried_by(const std::vector<SymbolGroup>& groups) {
+  Carried carried;
+  for (const SymbolGroup& group : groups) {
+    std::set<Path> paths;
+    for (const Lane& lane : group.lanes) {
+      if (!paths.insert(lane.path).second) continue;
+      for (const std::uint32_t index : group.indexes) carried[lane.path].emplace_back(lane.peer, index);
+    }
+  }
+  return carried;
+}
+
+// That order sets what a long run of loss can take from a block.
+RC_GTEST_PROP(Batches, LeaveEachPathsPacketsInTheOrderOfTheTable, (std::uint32_t turn, bool duplicate)) {
+  Route route = route_of(*rc::gen::inRange(1, 5), *rc::gen::inRange(1, 4), Cover::kAnyPathOrPeer);
+  route.protection = duplicate ? Protection::kDuplicate : Protection::kCoded;
+  const Shape shape(*rc::gen::inRange(400'000, 4'000'000), kSymbolBytes);
+  const auto shares = allot_rows(route, shape, turn);
+  RC_ASSERT(carried_by(interleave(shares, shape, kSymbolBytes)) ==
+            carried_by(group_symbols(shares, shape, 1)));
+}
+
+TEST(Batches, AreFullWhereOneLaneHasAPathToItself) {
+  const auto groups =
+      interleave(allot_rows(route_of(4, 1, Cover::kAnyPath), kFullRate, 0), kFullRate, kSymbolBytes);
+  EXPECT_EQ(groups.size(), 28);
+  for (const SymbolGroup& group : groups)
+    EXPECT_LE(group.indexes.size(), Encryptor::batch_packets(kSymbolBytes));
+}
+
+TEST(RowTrade, GivesTheFirstReplicaOfEachHubOnlyData) {
+  for (std::uint64_t turn = 0; turn < 12; ++turn) {
+    std::vector<RowShare> shares;
+    RowTrade trade;
+    for (const Id first : {Id{2}, Id{13}}) {
+      Route route = route_of(4, 3, Cover::kAnyPathOrPeer);
+      for (Lane& lane : route.lanes) lane.peer = Id(static_cast<int>(lane.peer) + (first == Id{2} ? 0 : 10));
+      route.first_replica = first;
+      const auto copy = allot_rows(route, kFullRate, turn);
+      trade.add_copy(copy, first);
+      shares.insert(shares.end(), copy.begin(), copy.end());
+    }
+    std::map<Id, Rows> held;
+    for (const auto& [path, symbols] : carried_by(interleave(shares, kFullRate, kSymbolBytes, trade))) {
+      for (const auto& [peer, index] : symbols) held[peer] |= kFullRate.row_of(index);
+    }
+    ASSERT_EQ(held.size(), 6);
+    for (const auto& [peer, rows] : held) {
+      EXPECT_EQ(count_rows(rows), 8);
+      EXPECT_EQ(count_rows(rows & first_rows(12)), peer == Id{2} || peer == Id{13} ? 8 : 2);
+    }
+  }
+}
+
+RC_GTEST_PROP(RowTrade, LeavesEachCopyItsOwnRows, (std::uint32_t turn)) {
+  const Shape shape = draw_shape();
+  RowTrade trade;
+  std::vector<Rows> copies(*rc::gen::inRange(1, 4));
+  for (Rows& rows : copies) {
+    Route route = route_of(*rc::gen::element(1, 2, 3, 4), *rc::gen::element(1, 3), Cover::kAnyPathOrPeer);
+    route.part = *rc::gen::element(Part::kAllRows, Part::kEvenRows, Part::kOddRows);
+    const auto shares = allot_rows(route, shape, turn);
+    trade.add_copy(shares, Id{1});
+    for (const RowShare& share : shares) rows |= share.rows;
+  }
+  const RowTrade::Result traded = trade.result(shape);
+  for (const Rows rows : copies) {
+    Rows sent = 0;
+    for_each_row(rows, [&](std::uint32_t row) { sent |= Rows{1} << traded.at(row); });
+    RC_ASSERT(sent == rows);
+  }
+}
+
+Route with_resends(int paths, int peers) {
+  Route route = route_of(paths, peers, Cover::kAnyPathOrPeer);
+  route.first_replica = Id{1};
+  route.counts_on_resends = true;
+  return route;
+}
+
+TEST(ThinCopy, TakesAsManyOtherHoldersAsPathsAndTimeForTwoResends) {
+  EXPECT_NEAR(bytes_ratio(with_resends(4, 5)), 1.43, 0.01);
+  EXPECT_NEAR(bytes_ratio(with_resends(4, 1)), 1.43, 0.01);
+  EXPECT_NEAR(bytes_ratio(with_resends(4, 3)), 2.02, 0.01);
+  EXPECT_NEAR(bytes_ratio(with_resends(2, 3)), 2.02, 0.01);
+  for (const auto& [time_left, ratio] : {std::pair(241ms, 1.43), std::pair(240ms, 2.02)}) {
+    Route route = with_resends(4, 5);
+    for (Lane& lane : route.lanes) lane.way = 30ms;
+    route.narrow(Supply::whole({}), time_left);
+    EXPECT_NEAR(bytes_ratio(route), ratio, 0.01);
+  }
+}
+
+RC_GTEST_PROP(ThinCopy, LeavesOnlyHolesToResendsAndNothingIfItsFirstReplicaFails, (std::uint32_t turn)) {
+  const Route route = with_resends(*rc::gen::element(2, 3, 4), *rc::gen::element(4, 5, 6));
+  const auto shares = allot_rows(route, kFullRate, turn);
+  RC_ASSERT(rows_without(shares, kLan, route.first_replica) >= 17U);
+  for (const Lane& lane : route.lanes)
+    RC_ASSERT(std::min(rows_without(shares, lane.path, Id{}), rows_without(shares, kLan, lane.peer)) >= 12U);
 }
 
 TEST(Protection, EveryHolderGetsSomethingEvenOfTwoWholeCopies) {
