@@ -328,6 +328,21 @@ std::vector<Id> SubscriptionTable::subscribers_of(const NodeConfig& subscriber,
   return routers_at(node_.show(), *production, subscriber.site);
 }
 
+/// Only a frame on air is asked for again. Small frames have too few bytes to be worth the asking, and twins
+/// each need all their parity for the other's failure.
+bool SubscriptionTable::counts_on_resends(const Request& request) const {
+  const Show& show = node_.show();
+  const auto& [subscriber, subscription] = request;
+  const Flow& flow = show.flows.at(subscription.flow);
+  const Hub& hub = hubs_.at(subscriber->site);
+  return subscription.priority == Priority::kOnAir && subscriber->role == Role::kRouter &&
+         show.protection == Protection::kCoded && usual_shape(show, flow).rows_in_a_run() == 1 &&
+         !show.twin_of(node_.self().id) && node_.self().site != subscriber->site &&
+         hub.controller.has_room_to_spare() && !hub.has_limits &&
+         twice_resent_time(show.rate, usual_ways(show, flow.site, subscriber->site)) <=
+             subscription.delay - flow.intake;
+}
+
 /// A copy is spread over all the routers that want it, so that each gets a share straight from the venue.
 std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& request,
                                                const Audience& audience) {
@@ -343,7 +358,10 @@ std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& requ
                        [&](Id router) { return audience.nodes.contains(router) && is_in_reach(router); });
   // One router alone has nobody to outlive it. Otherwise three share the risk, and the load of carrying.
   if (holders.size() != 1 || audience.is_carried || !is_up(holders.front())) {
-    for (std::size_t i = 0; i < routers.size() && holders.size() < kLeastHolders; ++i) {
+    // The first replica holds none of a thin copy, and no other should hold more than a path carries.
+    const std::size_t wanted =
+        std::max<std::size_t>(kLeastHolders, counts_on_resends(request) ? node_.show().paths + 1 : 0);
+    for (std::size_t i = 0; i < routers.size() && holders.size() < wanted; ++i) {
       const Id spare = routers[(i + static_cast<std::uint32_t>(request.subscription.flow)) % routers.size()];
       if (!audience.nodes.contains(spare) && is_in_reach(spare)) holders.push_back(spare);
     }
@@ -363,6 +381,7 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   order.has_room = hubs_[subscriber->site].controller.has_room_to_spare();
   // A production's only router in a hub is the first for that hub's receivers.
   order.route.first_replica = order.subscribers.size() == 1 ? subscriber->id : subscription.first_replica;
+  order.route.counts_on_resends = counts_on_resends(request);
   const Peers reached = order.route.peers();
   std::erase_if(order.subscribers, [&](Id node) { return std::ranges::count(reached, node) == 0; });
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.

@@ -82,6 +82,7 @@ class SubscriptionTable {
                   const std::vector<Id>& peers);
   bool must_cover_two_paths(MonoTime now, Id site, const Route& route, Duration time_left) const;
   std::vector<Id> subscribers_of(const NodeConfig& subscriber, const Subscription& subscription) const;
+  bool counts_on_resends(const Request& request) const;
   std::vector<Id> holders_for(MonoTime now, const Request& request, const Audience& audience);
   SendOrder order_for(MonoTime now, const Request& request, const Audience& audience);
 

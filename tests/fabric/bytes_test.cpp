@@ -1,5 +1,6 @@
 // What a venue sends, beyond the frames that are shown.
 #include "fabric/fabric.h"
+#include "show/placement.h"
 
 namespace framelock::sim {
 namespace {
@@ -61,6 +62,65 @@ TEST(Bytes, ACopyHasItsFullParityWhetherOrNotAnotherHubGetsOneToo) {
   EXPECT_EQ(parity_rows(zero + 10, 2), 12);
   EXPECT_EQ(parity_rows(zero + 90, 1), 12);
 }
+
+TEST(Bytes, TheReplicaThatSendsFirstIsDealtOnlyData) {
+  Fabric fabric({.seconds = 0.5, .mbps = 300, .cameras = 2});
+  const Output& output = fabric.show->outputs.at(id_of("two/out1"));
+  const Id standby = standby_of(*fabric.show, output, id_of("a"));
+  const NodeConfig& first = fabric.show->nodes.at(output.replicas[output.replicas[0] == standby ? 1 : 0]);
+  const Shape shape(750'000, symbol_bytes(*fabric.show));
+  Rows rows = 0;
+  fabric.run_to(0s);
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    const PacketHeader header = Packet::parse(batch.bytes).value().header;
+    const Lane lane = Lane::to(first, batch.path, first.paths.at(batch.path).address);
+    if (sender.name == "v2" && batch.peer == lane.for_frame(header.flow, header.frame()).address)
+      rows |= shape.row_of(header.index);
+    return true;
+  });
+  fabric.finish();
+  EXPECT_EQ(count_rows(rows & first_rows(shape.data_rows)), 8);
+  EXPECT_EQ(rows & ~first_rows(shape.data_rows), 0);
+}
+
+/// Its delay only just has time for two resends.
+Scene six_routers(const std::string& fault = "") {
+  return {.seconds = 1.6,
+          .mbps = 100,
+          .cameras = 2,
+          .delay_ms = 230,
+          .hubs = R"({ name = "a", routers = 6 })",
+          .network = "delay_ms = 20",
+          .events = fault.empty() ? "" : fmt::format("{{ at_s = 0.3, for_s = 1, {} }}", fault)};
+}
+
+TEST(Bytes, ACameraOnAirGoesThinWhereTheDelayHasTimeForTwoResends) {
+  for (const auto& [delay_ms, rows] : {std::pair(230, 16), std::pair(200, 24)}) {
+    Scene scene = six_routers();
+    scene.delay_ms = delay_ms;
+    Fabric fabric(scene);
+    PacketsSent sent;
+    count_packets(fabric, sent);
+    const FrameNumber zero = fabric.show->rate.frame_at(fabric.world.now());
+    fabric.finish();
+    const Shape shape(250'000, symbol_bytes(*fabric.show));
+    EXPECT_EQ(sent.at(id_of("v1/cam1")).at(zero + 40), shape.indexes(first_rows(rows)).size());
+  }
+}
+
+class ThinCopies : public testing::TestWithParam<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, ThinCopies,
+    testing::Values(R"(do = "cut", site = "a", paths = [1])",
+                    R"(do = "jitter", site = "a", paths = [2], extra_ms = 400)",
+                    R"(do = "limit", site = "v1", paths = [3], mbps = 5, queue_ms = 500)",
+                    R"(do = "loss", site = "a", loss = 0.2)", R"(do = "kill", node = "a/r1")",
+                    R"(do = "pause", node = "a/r2")", R"(do = "loss", node = "a/r3", loss = 0.5)",
+                    R"(do = "kill", node = "a/r4")", R"(do = "isolate", node = "a/r5")",
+                    R"(do = "corrupt", node = "a/r6", share = 0.5)"));
+
+TEST_P(ThinCopies, OneFaultCostsNoFrame) { Fabric(six_routers(GetParam())).finish(); }
 
 }  // namespace
 }  // namespace framelock::sim
