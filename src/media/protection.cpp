@@ -132,14 +132,22 @@ class Deal {
            risk(shape, rows - at_stake, rows, loss) <= kFailureRisk;
   }
 
-  /// The same for a thin copy. A failure need leave no rows to spare, but it must leave only small holes.
-  bool is_enough_with_resends(const Route& route, const Shape& shape) const {
+  /// The same for a thin copy, which is to be as safe as one of `usual_rows`. Resends take that many `paths`.
+  bool is_enough_with_resends(const Shape& shape, double loss, std::uint32_t usual_rows,
+                              std::uint32_t paths) const {
     const std::uint32_t on_a_path = std::ranges::max(on_path_);
     const std::uint32_t on_a_peer = peers_.size() > 1 ? std::ranges::max(on_peer_) : 0;
-    // Nobody asks in time if the first replica fails. That leaves a row more than a dead router leaves of any
-    // other copy, in which part of a long run of loss would fall on that router's packets.
-    return rows_ >= shape.data_rows + std::max(on_a_path, on_a_peer) &&
-           risk(shape, rows_ - 1, on_a_path, std::clamp(route.loss, kLeastLoss, kMostLoss)) <= kFailureRisk;
+    // A failure need leave no rows to spare, but it must leave only small holes.
+    if (rows_ < shape.data_rows + std::max(on_a_path, on_a_peer)) return false;
+    // Nobody asks in time if the first replica fails. That must leave a row more than a dead router leaves of
+    // the usual copy, in which part of a long run of loss would fall on that router's packets.
+    if (rows_ <= usual_rows - usual_rows / kLeastHolders ||
+        risk(shape, rows_ - 1, on_a_path, loss) > kFailureRisk)
+      return false;
+    // Either the request or the answer is lost on every path that is left.
+    const double resend_fails = 2 * std::pow(loss, paths - 1);
+    return risk(shape, rows_ - on_a_path, on_a_path, loss) * resend_fails * resend_fails <=
+           risk(shape, usual_rows - usual_rows / paths, on_a_path, loss);
   }
 
   std::uint32_t rows() const { return rows_; }
@@ -349,15 +357,17 @@ std::uint32_t rows_in(const std::vector<RowShare>& shares) {
 /// takes fewer rows than `usual_rows`.
 std::vector<RowShare> thin_copy(const Route& route, const Shape& shape, std::uint64_t turn,
                                 std::uint32_t usual_rows) {
-  // A resend that came by one path could be lost again.
-  if (std::ranges::count(route.lanes, route.first_replica, &Lane::peer) < 2) return {};
+  const auto paths =
+      static_cast<std::uint32_t>(std::ranges::count(route.lanes, route.first_replica, &Lane::peer));
+  if (paths < 2) return {};
   Route holders = route;
   if (route.peers().size() > 1) {
     std::erase_if(holders.lanes, [&](const Lane& lane) { return lane.peer == route.first_replica; });
     if (holders.peers().size() < 2) return {};
   }
   for (Deal deal(holders, turn); deal.rows() < std::min(usual_rows, kMaxRows); deal.add_row()) {
-    if (deal.is_enough_with_resends(holders, shape)) return deal.shares();
+    if (deal.is_enough_with_resends(shape, std::clamp(route.loss, kLeastLoss, kMostLoss), usual_rows, paths))
+      return deal.shares();
   }
   return {};
 }

@@ -95,7 +95,7 @@ Scene six_routers(const std::string& fault = "") {
 }
 
 TEST(Bytes, ACameraOnAirGoesThinWhereTheDelayHasTimeForTwoResends) {
-  for (const auto& [delay_ms, rows] : {std::pair(230, 16), std::pair(200, 24)}) {
+  for (const auto& [delay_ms, rows] : {std::pair(230, 17), std::pair(200, 24)}) {
     Scene scene = six_routers();
     scene.delay_ms = delay_ms;
     Fabric fabric(scene);

@@ -254,8 +254,8 @@ TEST(RowTrade, GivesTheFirstReplicaOfEachHubOnlyData) {
       shares.insert(shares.end(), copy.begin(), copy.end());
     }
     std::map<Id, Rows> held;
-    for (const auto& [path, symbols] : carried_by(interleave(shares, kFullRate, kSymbolBytes, trade))) {
-      for (const auto& [peer, index] : symbols) held[peer] |= kFullRate.row_of(index);
+    for (const SymbolGroup& group : interleave(shares, kFullRate, kSymbolBytes, trade)) {
+      for (const Lane& lane : group.lanes) held[lane.peer] |= kFullRate.row_of(group.indexes.front());
     }
     ASSERT_EQ(held.size(), 6);
     for (const auto& [peer, rows] : held) {
@@ -295,7 +295,7 @@ TEST(ThinCopy, TakesAsManyOtherHoldersAsPathsAndTimeForTwoResends) {
   EXPECT_NEAR(bytes_ratio(with_resends(4, 5)), 1.43, 0.01);
   EXPECT_NEAR(bytes_ratio(with_resends(4, 1)), 1.43, 0.01);
   EXPECT_NEAR(bytes_ratio(with_resends(4, 3)), 2.02, 0.01);
-  EXPECT_NEAR(bytes_ratio(with_resends(2, 3)), 2.02, 0.01);
+  EXPECT_NEAR(bytes_ratio(with_resends(2, 3)), 2.36, 0.01);
   for (const auto& [time_left, ratio] : {std::pair(241ms, 1.43), std::pair(240ms, 2.02)}) {
     Route route = with_resends(4, 5);
     for (Lane& lane : route.lanes) lane.way = 30ms;
