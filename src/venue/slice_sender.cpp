@@ -81,12 +81,18 @@ SliceSender::Started SliceSender::start(MonoTime now, const VenuePlan& plan, con
   return started;
 }
 
+std::vector<SliceSender::Started>::iterator SliceSender::find(Id flow, FrameNumber frame) {
+  return std::ranges::find_if(
+      started_, [&](const Started& each) { return each.load.flow == flow && each.load.frame == frame; });
+}
+
 void SliceSender::add(MonoTime now, const VenuePlan& plan, const Slice& slice) {
-  const std::pair key(slice.frame, slice.flow);
-  if (slice.first == 0 && !started_.contains(key)) started_.emplace(key, start(now, plan, slice));
-  Started* started = lookup(started_, key);
+  auto started = find(slice.flow, slice.frame);
+  if (slice.first == 0 && started == started_.end())
+    started = started_.insert(started, start(now, plan, slice));
   // After a gap, the rest leaves with the parity.
-  if (started == nullptr || started->routes.empty() || !slice.grain || slice.first != started->symbols())
+  if (started == started_.end() || started->routes.empty() || !slice.grain ||
+      slice.first != started->symbols())
     return;
   Transmission load = started->load;
   load.grain = slice.grain;
@@ -98,7 +104,7 @@ void SliceSender::add(MonoTime now, const VenuePlan& plan, const Slice& slice) {
 }
 
 Copies SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture) {
-  const auto entry = started_.find({frame, flow});
+  const auto entry = find(flow, frame);
   if (entry == started_.end()) return {};
   Started started = std::move(entry->second);
   started_.erase(entry);
@@ -120,14 +126,14 @@ Copies SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, const Grain
 
 MonoTime SliceSender::next_whole() const {
   MonoTime next = kNever;
-  for (const auto& [key, started] : started_)
+  for (const Started& started : started_)
     next = started.slices.empty() ? next : std::min(next, started.whole_at);
   return next;
 }
 
 void SliceSender::keep_only(FrameNumber first, FrameNumber last) {
-  started_.erase(started_.begin(), started_.lower_bound({first, Id{}}));
-  started_.erase(started_.lower_bound({last + 1, Id{}}), started_.end());
+  std::erase_if(started_,
+                [&](const Started& each) { return each.load.frame < first || each.load.frame > last; });
 }
 
 }  // namespace framelock

@@ -1,7 +1,7 @@
 // Sends the start of a frame while its camera is still delivering the rest (docs/media.md, "Slices").
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "media/sender.h"
 #include "venue/send_order.h"
@@ -29,7 +29,7 @@ class SliceSender {
 
   /// A frame's first slice settles where all of them go.
   void add(MonoTime now, const VenuePlan& plan, const Slice& slice);
-  bool has_started(Id flow, FrameNumber frame) const { return started_.contains({frame, flow}); }
+  bool has_started(Id flow, FrameNumber frame) { return find(flow, frame) != started_.end(); }
   /// Sends the rest of the frame and its parity, if the slices that have left are the start of this very
   /// picture. Returns the copies that are then on their way.
   Copies finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture);
@@ -53,12 +53,13 @@ class SliceSender {
     bool is_start_of(const Grain& picture) const;
   };
 
+  std::vector<Started>::iterator find(Id flow, FrameNumber frame);
   Started start(MonoTime now, const VenuePlan& plan, const Slice& slice);
 
   WorkerKit& kit_;
   Sender& sender_;
-  boost::container::flat_map<std::pair<FrameNumber, Id>, Started> started_;
-  boost::container::flat_map<Id, std::uint8_t> last_scans_;
+  std::vector<Started> started_;
+  boost::unordered_flat_map<Id, std::uint8_t> last_scans_;
 };
 
 }  // namespace framelock

@@ -277,12 +277,13 @@ void VenueWorker::take_scanned(MonoTime now) {
 }
 
 void VenueWorker::take(MonoTime now, CapturedFrame&& captured) {
-  if (const auto earlier = early_sounds_.find(captured.flow); earlier != early_sounds_.end()) {
-    keep(now, std::move(earlier->second));
+  if (const auto earlier = std::ranges::find(early_sounds_, captured.flow, &CapturedFrame::flow);
+      earlier != early_sounds_.end()) {
+    keep(now, std::move(*earlier));
     early_sounds_.erase(earlier);
   }
   if (wait_for_picture(now, captured) <= now) return keep(now, std::move(captured));
-  early_sounds_.emplace(captured.flow, std::move(captured));
+  early_sounds_.push_back(std::move(captured));
 }
 
 /// Until when. A sound waits only for a picture that is about to leave, and only with time in hand.
@@ -310,11 +311,11 @@ MonoTime VenueWorker::wait_for_picture(MonoTime now, const CapturedFrame& captur
 MonoTime VenueWorker::release_sounds(MonoTime now) {
   MonoTime next = kNever;
   for (auto sound = early_sounds_.begin(); sound != early_sounds_.end();) {
-    if (const MonoTime until = wait_for_picture(now, sound->second); until > now) {
+    if (const MonoTime until = wait_for_picture(now, *sound); until > now) {
       next = std::min(next, until);
       ++sound;
     } else {
-      keep(now, std::move(sound->second));
+      keep(now, std::move(*sound));
       sound = early_sounds_.erase(sound);
     }
   }
@@ -374,7 +375,10 @@ void VenueWorker::fill_orders(MonoTime now, CapturedFrame& captured, bool is_lat
   if (source.orders.empty()) return;
   const Supply supply(kit_.rate, *source.config);
   narrowed_.resize(std::max(narrowed_.size(), source.orders.size()));
-  boost::container::small_flat_map<MonoTime, Load, 2> loads;
+  boost::container::small_vector<Load, 2> loads;
+  const auto load_sent_by = [&](MonoTime time) {
+    return std::ranges::find(loads, time, [](const Load& load) { return load.transmission.finish_by; });
+  };
   for (const SendOrder& order : source.orders) {
     const MonoTime frame_due = due(order, captured.frame);
     const MonoTime deadline = frame_due - order.route.quickest;
@@ -392,9 +396,10 @@ void VenueWorker::fill_orders(MonoTime now, CapturedFrame& captured, bool is_lat
     const Copy own(order.hub, route, now + crossing.pacing);
     const auto sent = std::ranges::find_if(
         captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });
-    const MonoTime sent_by =
-        sent != captured.copies.end() && loads.contains(sent->sent_by) ? sent->sent_by : own.sent_by;
-    Load& load = loads.try_emplace(sent_by, Load{transmission(captured, sent_by)}).first->second;
+    auto joined = sent != captured.copies.end() ? load_sent_by(sent->sent_by) : loads.end();
+    if (joined == loads.end()) joined = load_sent_by(own.sent_by);
+    Load& load =
+        joined != loads.end() ? *joined : loads.emplace_back(Load{transmission(captured, own.sent_by)});
     load.has_room = load.has_room && order.has_room;
     load.transmission.deadline = std::max(load.transmission.deadline, deadline);
     load.transmission.priority = std::min(load.transmission.priority, order.subscription.priority);
@@ -407,8 +412,8 @@ void VenueWorker::fill_orders(MonoTime now, CapturedFrame& captured, bool is_lat
                         std::back_inserter(load.top_ups));
     }
   }
-  for (auto& [sent_by, load] : loads) {
-    load.transmission.run_ahead = (sent_by - now) / 3;
+  for (Load& load : loads) {
+    load.transmission.run_ahead = (load.transmission.finish_by - now) / 3;
     if (!load.routes.empty() || !load.top_ups.empty()) send(load);
   }
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <variant>
 
@@ -98,11 +97,11 @@ class VenueWorker final : public MediaWorker {
   Sender sender_;
   Sender backlog_sender_;  ///< Apart, so that its pace never hurries the other's frames.
   BacklogPacer pacer_;
-  boost::container::flat_map<Id, MonoTime> next_turns_;  ///< Of the flows that have frames waiting.
+  std::map<Id, MonoTime> next_turns_;  ///< Of the flows that have frames waiting.
   SliceSender slice_sender_{kit_, sender_};
   bool awaits_sliced_frame_ = false;
   /// Each waits a little for its picture, to ride with it.
-  boost::container::flat_map<Id, CapturedFrame> early_sounds_;
+  std::vector<CapturedFrame> early_sounds_;
   boost::unordered_flat_map<Id, Source> sources_;
   // These serve each frame in turn.
   std::vector<Route> narrowed_;  ///< By order.
