@@ -123,6 +123,9 @@ The last column names what a later entry has replaced.
 | [nmos-one-owner](nmos-one-owner.md) | Why the later request owns an address, and what receivers that cannot hear each other cannot know. | |
 | [hand-off-as-a-sidecar](hand-off-as-a-sidecar.md) | Why the hand-off has its own RTP and SRT, and ffmpeg only encodes. TR-07, and how a node keeps a process running. | |
 | [srt-in](srt-in.md) | Decoding in a sidecar, playing its bursts evenly, and cameras that are late. | |
+| [small-gallery-things](small-gallery-things.md) | Half-rate cameras, black and frozen ones, followers, stills and idle inputs. | |
+| [recording](recording.md) | Files with no gaps from a receiver's sidecar, and what a crash or a bad disk costs. | |
+| [home-line](home-line.md) | Pacing and shrinking a console's tiles by how long each takes to be confirmed. | |
 | [hand-off-channels](hand-off-channels.md) | Which codecs and containers carry every channel. | |
 
 | cores, memory and scale | | replaced |
@@ -155,6 +158,7 @@ The last column names what a later entry has replaced.
 | [joint-sweeps](joint-sweeps.md) | The standby, budgets, backlogs and twins swept together, and what was mended. | |
 | [last-seeds](last-seeds.md) | Seeds that the sweeps had left, and the squeeze on previews. | What was left, by [failing-seeds](failing-seeds.md) and [start-of-a-squeeze](start-of-a-squeeze.md). |
 | [failing-seeds](failing-seeds.md) | The one list of seeds that still fail, and the causes of those that were mended. | |
+| [lucky-seeds](lucky-seeds.md) | Fault tests that passed only on their own seeds, and the faults that they hid. | |
 | [independent-check](independent-check.md) | Holding the product to its manual, with no sight of the source. | |
 | [agreed-show-check](agreed-show-check.md) | Applies, moves, orders and starts on real processes, with real dropped writes, and the seven faults that this found. | |
 | [short-manual](short-manual.md) | What the manual keeps, what went to this journal, and what following it as typed found. | |

@@ -35,26 +35,28 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
   const Arrival arrival{now, arrived, path, from};
   if (packet[0] != kWireVersion) return hear_other_version(arrival, *peer, *header, packet);
   PeerRun* run = peer->find_run(header->session);
-  if (run != nullptr && run->window.seen(header->counter)) {
+  if (run != nullptr && run->window.seen(header->number())) {
     ++counters_.copies;
     // The one that came first may have been somebody's copy of this one, and have drawn the path away.
     Address& address = run->ways[path].address;
     if (address.is_set() && address != from && from == peer->listed_address(path) &&
         open_packet(run->cipher, *header, packet)) {
       address = from;
-      peer->health_at = kNever;
+      peer->forget_health();
     }
     return;
   }
-  const SessionCipher cipher =
-      run != nullptr ? run->cipher : *keyring_.cipher(peer->key, header->sender, self_, header->session);
-  const auto plain = open_packet(cipher, *header, packet);
+  const auto new_cipher =
+      run == nullptr ? keyring_.cipher(peer->key, header->sender, self_, header->session) : std::nullopt;
+  auto plain =
+      open_packet(run != nullptr ? run->cipher : *new_cipher, *header, packet, std::move(last_opened_));
   if (!plain) {
     ++counters_.forged;
     peer->forged_at = now;
     return;
   }
   auto contents = read_contents(*plain);
+  last_opened_ = *std::move(plain);
   if (!contents || !on_its_path(*contents, path)) {
     ++counters_.malformed;
     return;
@@ -70,10 +72,10 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
     return;
   }
   if (run == nullptr) {
-    run = &peer->add_run(now, stamp, cipher);
+    run = &peer->add_run(now, stamp, *new_cipher);
     poll_soon(now, *peer);
   }
-  run->window.mark(header->counter);
+  run->window.mark(header->number());
   accept(arrival, *peer, *run, std::move(*contents));
 }
 
@@ -113,13 +115,14 @@ void Mesh::challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp) {
 
 void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents) {
   ++counters_.packets_accepted;
-  peer.health_at = kNever;
+  if (peer.runs.size() > 1 || !std::holds_alternative<Fragments>(contents.body)) peer.forget_health();
   run.heard_at = arrival.now;
   run.stamp.time = std::max(run.stamp.time, contents.sent);
   PeerRun::Way& way = run.ways[arrival.path];
   if (way.address != arrival.from &&
       (!way.address.is_set() || arrival.from == peer.listed_address(arrival.path))) {
     way.address = arrival.from;
+    peer.forget_health();
     poll_soon(arrival.now, peer);
   }
 

@@ -55,7 +55,7 @@ bool PathWatch::hear(MonoTime now, MonoTime sent, const Probe& probe,
   if (exchange) way_in_.add(*exchange);
   owed_ |= probe.urgent || !hearing(now);
   last_heard_ = {sent, now};
-  const Duration pace = pace_from(probe.pace_ms);
+  const Duration pace = peers_pace_ = pace_from(probe.pace_ms);
   doubt_at_ = now + pace * 3 / 2;
   deadline_ = now + silence_at(pace) + std::min(jitter_, kMostJitterAllowedFor);
   if (pace > kActivePace && now < hurried_to_) deadline_ = hurried_to_;  // It was already on its way.
@@ -91,13 +91,15 @@ void PathWatch::count(std::uint64_t sequence) {
 
 void PathWatch::measure(Duration round_trip) {
   round_trips_.at(round_trips_seen_++ % kRoundTrips) = std::max(round_trip, Duration{});
-  auto copy = round_trips_;
-  const auto recent = std::span(copy).first(std::min(round_trips_seen_, kRoundTrips));
-  const auto slow = recent.begin() + static_cast<std::ptrdiff_t>(recent.size() * 9 / 10);
-  std::ranges::nth_element(recent, slow);
+  const auto recent = std::span(round_trips_).first(std::min(round_trips_seen_, kRoundTrips));
+  std::array<Duration, kRoundTrips / 10 + 1> slowest{};
+  for (Duration each : recent) {
+    for (Duration& held : slowest) each = std::min(each, std::exchange(held, std::max(held, each)));
+  }
+  const Duration slow = slowest.at((recent.size() - 1) / 10);  // Nine in ten are no slower.
   const Duration quickest = std::ranges::min(recent);
   delay_ = quickest / 2;
-  jitter_ = *slow - quickest;  // Not halved, since all of it may be on one way.
+  jitter_ = slow - quickest;  // Not halved, since all of it may be on one way.
 }
 
 bool PathWatch::in_doubt(MonoTime now) const { return now >= doubt_at_ && now < doubt_at_ + kDoubtLasts; }
@@ -115,6 +117,11 @@ std::optional<MonoTime> PathWatch::due(MonoTime now, Pace wanted) const {
   const MonoTime routine = after(*quicker(usual, promised_));
   if (now >= doubt_at_ + kDoubtLasts) return routine;
   return std::min(routine, std::max(after(kDoubtfulPace), doubt_at_));
+}
+
+bool PathWatch::has_news(MonoTime now, Pace wanted) const {
+  return owed_ || !is_sound(now) || pace(now, wanted).value_or(kSlowestPace) < promised_ ||
+         wanted.value_or(kSlowestPace) < peers_pace_ || fillers_missed_in_ > 1 || fillers_missed_out_ > 0;
 }
 
 Probe PathWatch::next_probe(MonoTime now, Pace wanted, double dice) {

@@ -81,16 +81,26 @@ bool Peer::is_sound(MonoTime now) const {
 
 PathSet Peer::choose_paths(MonoTime now, std::span<const Outgoing> messages) {
   const Haste haste = std::ranges::min_element(messages, {}, &Outgoing::haste)->haste;
-  if (haste == Haste::kUrgent || paths.size() == 1 || !is_sound(now)) return PathSet().set();
+  if (haste < Haste::kPrompt || paths.size() == 1 || !is_sound(now)) return PathSet().set();
   if (haste == Haste::kPrompt) {
-    std::vector<Path> quickest = paths;
-    std::ranges::sort(quickest, {}, [&](Path path) { return runs[0].ways[path].watch.health(now).way(); });
-    return PathSet().set(quickest[0]).set(quickest[1]);
+    boost::container::static_vector<std::pair<Duration, Path>, kMaxPaths> ways;
+    for (const Path path : paths) ways.emplace_back(runs[0].ways[path].watch.health(now).way(), path);
+    std::ranges::sort(ways);
+    return PathSet().set(ways[0].second).set(ways[1].second);
   }
   // The rarest topic has its turn, or it might always fall on the same path of a commoner one.
   std::size_t turn = std::numeric_limits<std::size_t>::max();
   for (const Outgoing& message : messages) turn = std::min(turn, routine_messages[message.topic]++);
   return PathSet().set(paths[turn % paths.size()]);
+}
+
+MonoTime Peer::measure_lasts(MonoTime now) const {
+  MonoTime until = kNever;
+  for (const Path path : paths) {
+    if (runs.size() != 1 || !health.paths.at(path).up) return now + 1ns;
+    until = std::min(until, runs[0].ways[path].watch.deadline());
+  }
+  return until;
 }
 
 LinkHealth Peer::measure(MonoTime now) const {

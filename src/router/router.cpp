@@ -4,6 +4,7 @@
 #include "router/needs.h"
 #include "schedule/sound_levels.h"
 
+#include <boost/container/small_vector.hpp>
 #include "plan/budget.h"
 
 namespace framelock {
@@ -52,7 +53,7 @@ Router::Router(NodeSetup setup, schedule::Store& store)
     : Node(std::move(setup)),
       workers_(*this, expected_bytes(show(), self()), shared_),
       productions_(*this, *this, store) {
-  shared_.plan.publish({shared_show()});
+  shared_.publish({shared_show()});
 }
 
 void Router::set_stills(Stills stills) {
@@ -183,14 +184,14 @@ std::vector<Id> Router::out_of_reach(MonoTime now) {
 }
 
 void Router::watch_lan(MonoTime now) {
-  std::vector<PathHealth> neighbours;
+  boost::container::small_vector<PathHealth, 8> neighbours;
   for (const Id router : show().sites.at(self().site).routers) {
     if (router != self().id) neighbours.push_back(link(now, router).paths[kLan]);
   }
   const bool is_overloaded =
       std::ranges::any_of(workers_.workers, [&](const auto& worker) { return worker->is_overloaded(now); });
   if (std::exchange(is_overloaded_, is_overloaded) != is_overloaded) next_survey_ = now;
-  lan_.update(now, neighbours, reporter_.is_port_full() || is_overloaded);
+  lan_.update(now, {neighbours.data(), neighbours.size()}, reporter_.is_port_full() || is_overloaded);
   reporter_.set_crowded(is_overloaded || lan_.is_crowded());
   shared_.is_lan_crowded = lan_.is_crowded();
   shared_.lan_wait = lan_.is_crowded() ? lan_.wait() : 0ns;
@@ -205,10 +206,9 @@ bool Router::follow_schedule(MonoTime now) {
     next_asking_ = now;
     return true;
   }
-  if (now < next_survey_) {
-    shared_.plan.publish({last->show, last->hold, productions_.cut_lists(), last->routes, last->needs,
-                          last->workers, last->backlogs});
-  }
+  const auto holders = [](const auto& entry) -> const Holders& { return entry.second.holders; };
+  if (!std::ranges::equal(last->cut_lists, productions_.cut_lists(), {}, holders, holders)) return true;
+  if (now < next_survey_) shared_.publish_ticks(productions_.cut_lists());
   return false;
 }
 
@@ -260,7 +260,7 @@ void Router::make_plan(MonoTime now) {
   };
   const bool is_news = last->show != plan.show || last->routes.size() != plan.routes.size() ||
                        std::ranges::any_of(plan.needs, is_pressing);
-  shared_.plan.publish(std::move(plan));
+  shared_.publish(std::move(plan));
   if (is_news) workers_.wake();
 }
 

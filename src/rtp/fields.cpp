@@ -15,7 +15,9 @@ Fields fields_of(const VideoFormat& format, Bytes picture) {
     if (first_bytes > both.size()) return {};
     fields = {both.first(first_bytes), both.subspan(first_bytes)};
   }
-  const auto fits = [&](Bytes field) { return payload_format(format.encoding).fits(format.field(), field); };
+  const auto fits = [&](Bytes field) {
+    return payload_format(format.encoding).fits(format.field(), field, field.size());
+  };
   return std::ranges::all_of(fields, fits) ? fields : Fields{};
 }
 
@@ -29,10 +31,17 @@ std::array<std::size_t, 2> field_lengths(const VideoFormat& format, const Grain&
   return first <= both ? std::array{first, both - first} : std::array<std::size_t, 2>{};
 }
 
+void add_second_field(Pieces& first, const Pieces& second) {
+  std::array<std::uint8_t, kFieldLengthBytes> length{};
+  store<kFieldLengthBytes>(length, 0, first.size());
+  first.add(second);
+  first.add_copy(length);
+}
+
 void add_second_field(Buffer& first, Bytes second) {
-  const std::size_t first_bytes = first.size();
-  append(first, second);
-  append_number<kFieldLengthBytes>(first, first_bytes);
+  Pieces picture(first);
+  add_second_field(picture, Pieces(second));
+  first = picture.copy();
 }
 
 Buffer still_picture(const VideoFormat& format, Buffer field) {

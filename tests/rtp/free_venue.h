@@ -49,7 +49,8 @@ class FreeVenue {
       Input& input = gateway->inputs.at(kind).emplace(
           "v1/cam1", kind == kData ? Input::Use::kData : Input::Use::kPicture,
           RtpInput{.format = kind == kData ? RtpFormat(AncillaryFormat{}) : kTiny,
-                   .timing = Timing::kArrival},
+                   .timing = Timing::kArrival,
+                   .is_half_rate = is_set_to_half_rate},
           rate, [this, index, kind](const Picture& picture) { note(index, kind, picture); }, pairing);
       input.set_room(room);
     }
@@ -74,6 +75,8 @@ class FreeVenue {
   std::mt19937 dice;
   ShowTime now = rate.capture(rate.frame_at(Rate{}.capture(kToday)));
   double drift = 0;
+  int periods_apart = 1;
+  bool is_set_to_half_rate = false;
   double stamp_step = 1;          ///< In ticks. Timestamps are rounded down to it.
   int cue_every = 1;              ///< Pictures.
   bool has_second_stamp = false;  ///< A quarter of a period after each cue, there is another.
@@ -144,9 +147,9 @@ class FreeVenue {
       send(kData, packers_[kData].frame({cue(2 * serial + 1)}, timestamp + std::lround(period / 4)),
            rate.period() / 4);
     }
-    stamp_ += period;
+    stamp_ += periods_apart * period;
     late = std::max(late + growth, 0ns);
-    next_shot_ += from_seconds((1 + drift) / rate.per_second());
+    next_shot_ += from_seconds(periods_apart * (1 + drift) / rate.per_second());
   }
 
   /// One ANC packet with five user words, which hold the serial number.
@@ -217,9 +220,9 @@ class FreeVenue {
   void note(int index, Kind kind, const Picture& picture) {
     if (ways.at(index).is_cut_off) return;
     trace(index, "sends kind {}, packet {}, as frame {}", int{kind}, picture.packets.first, picture.frame);
-    if (kind == kData) data[picture.frame].emplace(picture.bytes.begin(), picture.bytes.end());
-    if (kind != kData) frames.at(kind)[load<4>(picture.bytes, 0)].insert(picture.frame);
-    for (const Bytes payload : kind == kData ? ancillary::split(picture.bytes) : std::vector<Bytes>{}) {
+    if (kind == kData) data[picture.frame].emplace(picture.bytes().begin(), picture.bytes().end());
+    if (kind != kData) frames.at(kind)[load<4>(picture.bytes(), 0)].insert(picture.frame);
+    for (const Bytes payload : kind == kData ? ancillary::split(picture.bytes()) : std::vector<Bytes>{}) {
       for (std::size_t at = 16; at < payload.size(); at += 16)
         frames[kData][load<4>(payload, at)].insert(picture.frame);
     }
