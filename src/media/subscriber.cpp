@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kSoon = 7 * kSubscriptionRepeat;
 
 auto kind(const Subscription& subscription) {
-  return std::tuple(subscription.flow, subscription.priority, subscription.delay, subscription.production);
+  return std::tuple(subscription.flow, subscription.priority, subscription.delay, subscription.production,
+                    subscription.first_replica);
 }
 
 }  // namespace

@@ -23,10 +23,12 @@ void keep_if_any(std::vector<PathHealth>& paths, const auto& is_kept) {
   if (std::ranges::any_of(paths, is_kept)) std::erase_if(paths, std::not_fn(is_kept));
 }
 
-Id first_replica_of(const Show& show, const Output& output) {
+/// A standby that cannot reach the other waits for no receipt.
+Id first_replica_of(const Show& show, const Output& output, const std::vector<Id>& out_of_reach) {
   if (output.deliveries.empty()) return {};
   const Id standby = standby_of(show, output, show.nodes.at(output.deliveries.front().receiver).site);
-  return output.replicas[output.replicas[0] == standby ? 1 : 0];
+  const Id first = output.replicas[output.replicas[0] == standby ? 1 : 0];
+  return std::ranges::count(out_of_reach, first) > 0 ? standby : first;
 }
 
 }  // namespace
@@ -61,7 +63,8 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
 }
 
 std::vector<Subscription> frames_kept_warm(const Show& show, const Production& production,
-                                           const CutList& cut_list, FrameNumber oldest, FrameNumber horizon) {
+                                           const CutList& cut_list, FrameNumber oldest, FrameNumber horizon,
+                                           const std::vector<Id>& out_of_reach) {
   // A venue chooses paths and a pace that only just fit, so while the delay changes it is told the shorter.
   const Duration delay =
       std::min(production.delay_at(show.rate, oldest), production.delay_at(show.rate, horizon));
@@ -85,7 +88,7 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
         subscriptions.push_back(
             {standby.camera, standby.backlog, standby.first - 1, Priority::kBacklog, delay});
     }
-    const Id first_replica = config != nullptr ? first_replica_of(show, *config) : Id{};
+    const Id first_replica = config != nullptr ? first_replica_of(show, *config, out_of_reach) : Id{};
     for (Subscription& subscription : std::span(subscriptions).subspan(its_first))
       subscription.first_replica = first_replica;
   }

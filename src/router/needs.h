@@ -15,7 +15,8 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
 
 /// All that must be on its way to a replica for every camera that the schedule counts as warm.
 std::vector<Subscription> frames_kept_warm(const Show& show, const Production& production,
-                                           const CutList& cut_list, FrameNumber oldest, FrameNumber horizon);
+                                           const CutList& cut_list, FrameNumber oldest, FrameNumber horizon,
+                                           const std::vector<Id>& out_of_reach);
 
 /// When to fetch those frames, given the paths from their venue.
 Need time_need(const Show& show, const Subscription& frames, Id output, const LinkHealth& venue);

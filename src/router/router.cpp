@@ -274,7 +274,7 @@ void Router::ask_venues(MonoTime now, const std::vector<Id>& out_of_reach) {
     if (!is_replica(show(), production, self().id)) continue;
     for (const Subscription& subscription :
          frames_kept_warm(show(), production, cut_list, production.first_due_from(show().rate, time),
-                          show().rate.frame_at(time + kAskAhead))) {
+                          show().rate.frame_at(time + kAskAhead), out_of_reach)) {
       if (const Flow* flow = lookup(show().flows, subscription.flow))
         subscriptions[flow->site].push_back(subscription);
     }

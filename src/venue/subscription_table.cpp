@@ -231,7 +231,7 @@ void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& reque
   std::ranges::stable_sort(requests, {}, [](const Request& request) {
     const Subscription& subscription = request.subscription;
     return std::tuple(subscription.priority, subscription.flow, subscription.production, subscription.first,
-                      subscription.last);
+                      subscription.last, subscription.first_replica);
   });
   Hub& hub = hubs_[site];
   hub.has_limits = std::ranges::any_of(
@@ -364,9 +364,9 @@ std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& requ
                        [&](Id router) { return audience.nodes.contains(router) && is_in_reach(router); });
   // One router alone has nobody to outlive it. Otherwise three share the risk, and the load of carrying.
   if (holders.size() != 1 || audience.is_carried || !is_up(holders.front())) {
-    // The first replica holds none of a thin copy, and no other should hold more than a path carries.
+    // A first replica or two hold none of a thin copy, and no other should hold more than a path carries.
     const std::size_t wanted =
-        std::max<std::size_t>(kLeastHolders, counts_on_resends(request) ? node_.show().paths + 1 : 0);
+        std::max<std::size_t>(kLeastHolders, counts_on_resends(request) ? node_.show().paths + 2 : 0);
     for (std::size_t i = 0; i < routers.size() && holders.size() < wanted; ++i) {
       const Id spare = routers[(i + static_cast<std::uint32_t>(request.subscription.flow)) % routers.size()];
       if (!audience.nodes.contains(spare) && is_in_reach(spare)) holders.push_back(spare);
@@ -387,8 +387,10 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   order.has_room = hubs_[subscriber->site].controller.has_room_to_spare();
   // A production's only router in a hub is the first for that hub's receivers.
   order.route.first_replica = order.subscribers.size() == 1 ? subscriber->id : subscription.first_replica;
-  order.route.counts_on_resends = counts_on_resends(request);
   const Peers reached = order.route.peers();
+  const bool may_be_thin =
+      reached.size() == 1 || reached.size() > std::min<std::size_t>(kLeastHolders, order.route.paths());
+  order.route.counts_on_resends = may_be_thin && counts_on_resends(request);
   std::erase_if(order.subscribers, [&](Id node) { return std::ranges::count(reached, node) == 0; });
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
   const Flow& flow = node_.show().flows.at(subscription.flow);
