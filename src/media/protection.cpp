@@ -362,7 +362,9 @@ std::vector<RowShare> thin_copy(const Route& route, const Shape& shape, std::uin
   if (paths < 2) return {};
   Route holders = route;
   if (route.peers().size() > 1) {
-    std::erase_if(holders.lanes, [&](const Lane& lane) { return lane.peer == route.first_replica; });
+    std::erase_if(holders.lanes, [&](const Lane& lane) {
+      return lane.peer == route.first_replica || std::ranges::count(route.other_firsts, lane.peer) > 0;
+    });
     if (holders.peers().size() < 2) return {};
   }
   for (Deal deal(holders, turn); deal.rows() < std::min(usual_rows, kMaxRows); deal.add_row()) {

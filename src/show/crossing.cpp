@@ -52,12 +52,12 @@ Duration easy_crossing_time(Rate rate, std::span<const Duration> ways) {
   return FrameTimeline::venue_pacing(rate) + std::ranges::max(ways) + FrameTimeline::router_pacing(rate);
 }
 
-Duration twice_resent_time(Rate rate, std::span<const Duration> ways) {
+Duration time_for_two_resends(Rate rate, std::span<const Duration> ways) {
   // A replica waits for the next frame, and then asks its neighbours twice.
   const Duration noticing = rate.period() + 10ms;
   const Duration resend =
       2 * two_quickest(ways).second + FrameTimeline::venue_pacing(rate) + FrameTimeline::kRouterHandling;
-  return easy_crossing_time(rate, ways) + noticing + 2 * resend;
+  return noticing + 2 * resend;
 }
 
 std::vector<Duration> usual_ways(const Show& show, Id from_site, Id to_site) {

@@ -345,8 +345,8 @@ bool SubscriptionTable::counts_on_resends(const Request& request) const {
          show.protection == Protection::kCoded && usual_shape(show, flow).rows_in_a_run() == 1 &&
          !show.twin_of(node_.self().id) && node_.self().site != subscriber->site &&
          hub.controller.has_room_to_spare() && !hub.has_limits &&
-         twice_resent_time(show.rate, usual_ways(show, flow.site, subscriber->site)) <=
-             subscription.delay - flow.intake;
+         leaves_time_for_two_resends(show.rate, usual_ways(show, flow.site, subscriber->site),
+                                     subscription.delay - flow.intake);
 }
 
 /// A copy is spread over all the routers that want it, so that each gets a share straight from the venue.

@@ -63,19 +63,26 @@ TEST(Bytes, ACopyHasItsFullParityWhetherOrNotAnotherHubGetsOneToo) {
   EXPECT_EQ(parity_rows(zero + 90, 1), 12);
 }
 
+const NodeConfig& first_replica(const Show& show, std::string_view name) {
+  const Output& output = show.outputs.at(id_of(name));
+  return show.nodes.at(output.replicas[output.replicas[0] == standby_of(show, output, id_of("a")) ? 1 : 0]);
+}
+
+bool goes_to(const NodeConfig& router, const Batch& batch) {
+  const PacketHeader header = Packet::parse(batch.bytes).value().header;
+  const Lane lane = Lane::to(router, batch.path, router.paths.at(batch.path).address);
+  return batch.peer == lane.for_frame(header.flow, header.frame()).address;
+}
+
 TEST(Bytes, TheReplicaThatSendsFirstIsDealtOnlyData) {
   Fabric fabric({.seconds = 0.5, .mbps = 300, .cameras = 2});
-  const Output& output = fabric.show->outputs.at(id_of("two/out1"));
-  const Id standby = standby_of(*fabric.show, output, id_of("a"));
-  const NodeConfig& first = fabric.show->nodes.at(output.replicas[output.replicas[0] == standby ? 1 : 0]);
+  const NodeConfig& first = first_replica(*fabric.show, "two/out1");
   const Shape shape(750'000, symbol_bytes(*fabric.show));
   Rows rows = 0;
   fabric.run_to(0s);
   fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
-    const PacketHeader header = Packet::parse(batch.bytes).value().header;
-    const Lane lane = Lane::to(first, batch.path, first.paths.at(batch.path).address);
-    if (sender.name == "v2" && batch.peer == lane.for_frame(header.flow, header.frame()).address)
-      rows |= shape.row_of(header.index);
+    if (sender.name == "v2" && goes_to(first, batch))
+      rows |= shape.row_of(Packet::parse(batch.bytes).value().header.index);
     return true;
   });
   fabric.finish();
@@ -106,6 +113,23 @@ TEST(Bytes, ACameraOnAirGoesThinWhereTheDelayHasTimeForTwoResends) {
     const Shape shape(250'000, symbol_bytes(*fabric.show));
     EXPECT_EQ(sent.at(id_of("v1/cam1")).at(zero + 40), shape.indexes(first_rows(rows)).size());
   }
+}
+
+TEST(Bytes, NoReplicaThatSendsACameraFirstHoldsAnyOfItsThinCopy) {
+  Scene scene = six_routers();
+  scene.cameras = 1;
+  Fabric fabric(scene);
+  const std::array firsts{&first_replica(*fabric.show, "one/out1"), &first_replica(*fabric.show, "one/out2")};
+  ASSERT_NE(firsts[0], firsts[1]);
+  std::map<bool, int> batches;  // By whether they go to one of those.
+  fabric.run_to(0s);
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    if (sender.name == "v1") ++batches[goes_to(*firsts[0], batch) || goes_to(*firsts[1], batch)];
+    return true;
+  });
+  fabric.finish();
+  EXPECT_GT(batches[false], 1000);
+  EXPECT_EQ(batches[true], 0);
 }
 
 class ThinCopies : public testing::TestWithParam<std::string> {};
