@@ -106,7 +106,7 @@ void SliceSender::add(MonoTime now, const VenuePlan& plan, const Slice& slice) {
 Copies SliceSender::finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture) {
   const auto entry = find(flow, frame);
   if (entry == started_.end()) return {};
-  Started started = std::move(entry->second);
+  Started started = std::move(*entry);
   started_.erase(entry);
   const Shape shape(picture->bytes, picture->symbol_bytes);
   if (started.slices.empty() || !is_worth_slicing(shape) || !started.is_start_of(*picture)) return {};
