@@ -27,10 +27,8 @@ PacketHeader header_of(const Transmission& transmission) {
   return header;
 }
 
-/// From the group at `first` on. A row that is longer than a batch leaves as several, and each has a seat.
-void split_into_batches(Transmission& transmission, std::size_t first) {
-  const std::size_t most = Encryptor::batch_packets(payload_bytes(*transmission.grain));
-  std::vector<SymbolGroup>& groups = transmission.groups;
+/// From the group at `first` on. One of over `most` symbols leaves as several batches, and each has a seat.
+void split_into_batches(std::vector<SymbolGroup>& groups, std::size_t first, std::size_t most) {
   for (auto group = groups.begin() + static_cast<std::ptrdiff_t>(first); group != groups.end(); ++group) {
     const std::size_t size = group->indexes.size();
     if (size <= most) continue;
@@ -62,11 +60,17 @@ bool Sender::add_rider(Id flow, const Transmission& rider, std::vector<SymbolGro
   if (found == jobs_.end()) return false;
   Job& job = **found;
   const std::size_t first = job.group + (job.offset > 0 ? 1 : 0);
-  split_into_batches(job.transmission, first);
-  const auto groups = std::span(job.transmission.groups);
+  std::vector<SymbolGroup>& groups = job.transmission.groups;
   auto seated = job_for(rider);
   std::vector<SymbolGroup>& seats = seated->transmission.groups;
-  seats = seat_rows(std::move(rows), groups.subspan(first));
+  const std::size_t batch = Encryptor::batch_packets(payload_bytes(*job.transmission.grain));
+  split_into_batches(groups, first, batch);
+  seats = seat_rows(rows, std::span(groups).subspan(first));
+  if (seats.empty()) {
+    // Too few batches are left, so those that are nearly full are halved.
+    split_into_batches(groups, first, batch * 4 / 5);
+    seats = seat_rows(std::move(rows), std::span(groups).subspan(first));
+  }
   if (seats.empty() || !prepare(*seated)) return false;
   seats.insert(seats.begin(), first, {});
   for (std::size_t at = first; at < seats.size(); ++at)
