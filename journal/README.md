@@ -11,6 +11,7 @@ The last column names what a later entry has replaced.
 | [one-copy-for-a-hub](one-copy-for-a-hub.md) | From 9.8 times the bytes to 2.2, and a collapse that no simulation showed. | Its 12 rows, by [tall-blocks](tall-blocks.md); using every path, by [deadline](deadline.md); both replicas fetching, by [standby](standby.md). |
 | [tall-blocks](tall-blocks.md) | Fewer bytes for large frames, and whole copies for small ones. | Its 24 rows, by [thin-parity](bug-thin-parity.md). |
 | [every-byte](every-byte.md) | Where a venue's bytes go, what was saved, and why twins stay above 2.6. | |
+| [thin-copies](thin-copies.md) | The fewest bytes that any code could take at the same risk, and less parity where two resends fit. | |
 | [small-frames](small-frames.md) | What a frame of one packet costs, and why a missing one must cost no more. | Its special cases, by [one-media-plane](one-media-plane.md) and [one-way-to-wake](one-way-to-wake.md). |
 | [one-media-plane](one-media-plane.md) | Five special cases for small frames, and the general rule behind each. | Which frames go as whole copies, by [tall-blocks](tall-blocks.md). |
 | [coded-or-duplicate](coded-or-duplicate.md) | Parity against whole copies under thirteen kinds of fault, and why `coded` is the default. | |
@@ -139,6 +140,7 @@ The last column names what a later entry has replaced.
 | [passes-over-bytes](passes-over-bytes.md) | Why Kestrel repeated frames without AVX-512: the cipher, backlogs, lone workers and the emulator. | |
 | [goal](goal.md) | Why a burst and a router's death repeated frames: backlogs, the lead's margin, and strain. | |
 | [roofline](roofline.md) | The least that a frame and Kestrel can cost, and what was tried on the gap. | |
+| [gateway-cores](gateway-cores.md) | A gateway's floor: GFNI, flat memory, and why neither stripes nor fuller batches were worth their risk. | |
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. | |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. | |
