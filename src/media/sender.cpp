@@ -68,7 +68,7 @@ bool Sender::add_rider(Id flow, const Transmission& rider, std::vector<SymbolGro
   seats = seat_rows(rows, std::span(groups).subspan(first));
   if (seats.empty()) {
     // Too few batches are left, so those that are nearly full are halved.
-    split_into_batches(groups, first, batch * 4 / 5);
+    split_into_batches(groups, first, batch * 3 / 4);
     seats = seat_rows(std::move(rows), std::span(groups).subspan(first));
   }
   if (seats.empty() || !prepare(*seated)) return false;
