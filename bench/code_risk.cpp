@@ -67,6 +67,7 @@ std::vector<SymbolGroup> ideal_groups(const Options& options, const Shape& shape
 }
 
 void add_packets(const Options& options, const Shape& shape, double loss, Part part, PathPackets& paths) {
+  const std::vector<SymbolGroup> ideal = ideal_groups(options, shape);
   Route route{.cover = Cover::kAnyPathOrPeer, .loss = loss, .part = part, .first_replica = kFirstReplica};
   route.counts_on_resends = options.resends && part == Part::kAllRows;
   for (std::uint32_t peer = 1; peer <= options.routers; ++peer) {
@@ -85,7 +86,7 @@ void add_packets(const Options& options, const Shape& shape, double loss, Part p
                     : options.rides ? ride(route, shape.spaced())
                                     : interleave(shares, shape, kSymbolBytes, trade),
                     std::back_inserter(groups));
-  if (options.ideal > 0) groups = ideal_groups(options, shape);
+  if (!ideal.empty()) groups = ideal;
   for (const SymbolGroup& group : groups) {
     for (const Lane& lane : group.lanes) {
       const bool is_doomed = options.dies == "path" ? lane.path == options.which

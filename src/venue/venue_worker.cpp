@@ -505,8 +505,9 @@ void VenueWorker::serve(MonoTime now, Resend request) {
   resend_credit_packets_ -= static_cast<double>(packets);
   kit_.counters.add(Count::kPacketsResent, packets);
   if (is_new_copy) {
-    const auto lost = std::ranges::remove(captured->copies, order.hub, &Copy::hub);
-    captured->copies.erase(lost.begin(), lost.end());
+    Copies& copies = captured->copies;
+    const auto is_lost = [&](const Copy& each) { return each.hub == order.hub; };
+    copies.erase(std::remove_if(copies.begin(), copies.end(), is_lost), copies.end());
     return fill_orders(now, *captured, true);
   }
 
