@@ -1,6 +1,8 @@
 // Sends the start of a frame while its camera is still delivering the rest (docs/media.md, "Slices").
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "media/sender.h"
 #include "venue/send_order.h"
 
@@ -27,10 +29,10 @@ class SliceSender {
 
   /// A frame's first slice settles where all of them go.
   void add(MonoTime now, const VenuePlan& plan, const Slice& slice);
-  bool has_started(Id flow, FrameNumber frame) const { return started_.contains({frame, flow}); }
+  bool has_started(Id flow, FrameNumber frame) { return find(flow, frame) != started_.end(); }
   /// Sends the rest of the frame and its parity, if the slices that have left are the start of this very
   /// picture. Returns the copies that are then on their way.
-  std::vector<Copy> finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture);
+  Copies finish(MonoTime now, Id flow, FrameNumber frame, const GrainPtr& picture);
   /// When the next frame of which slices have left should be whole. It may be past.
   MonoTime next_whole() const;
   /// Gives up on frames outside this range, which their cameras never finished.
@@ -40,7 +42,7 @@ class SliceSender {
   struct Started {
     Transmission load;  ///< What all of its transmissions share.
     std::vector<Route> routes;
-    std::vector<Copy> copies;  ///< One for each route.
+    Copies copies;  ///< One for each route.
     std::vector<GrainPtr> slices;
     MonoTime whole_at;
 
@@ -51,12 +53,13 @@ class SliceSender {
     bool is_start_of(const Grain& picture) const;
   };
 
+  std::vector<Started>::iterator find(Id flow, FrameNumber frame);
   Started start(MonoTime now, const VenuePlan& plan, const Slice& slice);
 
   WorkerKit& kit_;
   Sender& sender_;
-  std::map<std::pair<FrameNumber, Id>, Started> started_;
-  std::map<Id, std::uint8_t> last_scans_;
+  std::vector<Started> started_;
+  boost::unordered_flat_map<Id, std::uint8_t> last_scans_;
 };
 
 }  // namespace framelock
