@@ -105,6 +105,21 @@ The release kept the frames of pictures that seemed 2 periods early for under a 
 They now keep their frames if the timestamps have had no leap or loss for a second. An early picture is known to lag its sound, which a late one is not, so this holds only up to the 45 ms that viewers do not notice.
 The release allowed 200 ms. On the same seeds, this alone took lost pictures from 28,314 to 28,287, and those numbered ahead from 430 to 445. Test: `TwinStream.ASlipIsCalledOff*`.
 
+## Twins that get the time together
+
+`FollowAPause*/0` gave the first picture two numbers, or failed by what followed, on 10 of 16 draws of the network. A gateway takes a twin that lacks the show's time for gone, and heeds nothing that it says.
+So at a common start each was gone to the other, and the second counted its 500 ms of notice from before it had the time. If both then got it within one passing of news, each laid a table at once.
+`TableSearch.*` could not find this, since its gateways always have the time. `TwinStart.*` sets the two moments, and draws nothing.
+
+| mend | without it alone |
+| --- | --- |
+| The notice begins only once the gateway has the time | Pictures get two frames in 12 of `TwinStart`'s 80 scenes |
+| Routers go on telling a twin that lacks the time, so the notice also outlasts its news | They do in 5, where the first is cut off for under a second just as it gets the time |
+| Until it has the time, a gateway dates news by the routers' clock | By reading: a host that was an hour fast dropped every cue that had to wait, for that hour |
+
+With all three the 16 draws pass, and with all three off the same build fails 10. The cost is up to 1.7 s at a free stream's start, if only the second gateway has the time.
+A gateway that loses the time and has it again between two pieces of news does not give notice anew.
+
 ## What is left
 
 - A takeover by arrival allows for [late news and a late camera](wrong-answers.md#a-twin-that-hears-late), but not for a way that shortens unseen.

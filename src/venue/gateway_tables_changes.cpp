@@ -170,9 +170,11 @@ void GatewayTables::hear(const TwinStanding& standing, const std::map<Id, TwinRe
     if (is_back || (has_just_gone && stream.agreed.change())) stream.agreed.give_up_waiting(now);
   }
   standing_ = standing;
-  const bool decides_alone = standing.is_gone && now - standing.twin_said >= TwinStanding::kNewsLife;
+  if (standing.twin_lacks_time) twin_has_news_until_ = now + TwinStanding::kNewsLife;
+  const bool decides_alone =
+      !standing.lacks_time && standing.is_gone && now - standing.twin_said >= TwinStanding::kNewsLife;
   if (std::exchange(decides_alone_, decides_alone) != decides_alone) {
-    alone_since_ = now;
+    alone_since_ = std::max(now, twin_has_news_until_);
     ++revision_;
   }
   twin_decides_alone_ = !standing.is_gone && std::ranges::any_of(twins, [](const auto& each) {

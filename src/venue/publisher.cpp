@@ -117,7 +117,7 @@ void Publisher::on_twin_news(MonoTime now, const Message& message) {
   auto news = decode<TwinNews>(message.body);
   if (!news || !node_.show().twin_of(node_.self().id)) return;
   const bool has_changed = twin_.take(now, node_.show().nodes.at(message.from), std::move(*news));
-  streams_.hear(twin_.standing(now, node_.timebase().show(now)), twin_.status().streams);
+  streams_.hear(twin_.standing(now, node_.timebase()), twin_.status().streams);
   if (twin_.distrust(streams_.where_twin_falls_short()) || has_changed) plan_for(now, 0);
 }
 
@@ -252,7 +252,7 @@ void Publisher::report(MonoTime now, Status& status) {
   }
   const auto twin = node_.show().twin_of(node_.self().id);
   if (!twin) return;
-  if (twin_.standing(now, node_.timebase().show(now)).is_gone)
+  if (twin_.standing(now, node_.timebase()).is_gone)
     status.alarm("twin_down", node_.show().name_of(*twin),
                  "No router hears this gateway, so its twin is sending alone.");
   for (const Id id : streams_.left_to_twin(node_.timebase().show(now))) {

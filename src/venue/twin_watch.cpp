@@ -33,21 +33,25 @@ bool TwinWatch::shares(MonoTime now, Id hub, const Flow& flow) const {
   return is_heard;
 }
 
-TwinStanding TwinWatch::standing(MonoTime now, ShowTime time) const {
-  TwinStanding standing{.twin_said = latest_.said, .heard = time};
+TwinStanding TwinWatch::standing(MonoTime now, const Timebase& timebase) const {
+  const ShowTime time = timebase.show(now);
+  TwinStanding standing{.twin_said = latest_.said, .lacks_time = !timebase.locked};
   int routers = 0;
   int deaf = 0;
   int doubtful = 0;
   for (const auto& [router, heard] : heard_) {
     if (heard.lapses <= now) continue;
     // A twin that does not have the time yet sends nothing.
-    const bool is_deaf = heard.news.is_up && (!*heard.news.is_up || heard.news.status.said == ShowTime{});
+    const bool lacks_time = heard.news.is_up == true && heard.news.status.said == ShowTime{};
+    const bool is_deaf = heard.news.is_up == false || lacks_time;
+    standing.twin_lacks_time |= lacks_time;
     ++routers;
     deaf += is_deaf ? 1 : 0;
     doubtful += is_deaf || heard.news.is_ailing ? 1 : 0;
     if (std::chrono::abs(heard.news.said - time) < std::chrono::abs(standing.routers_said - time))
       standing.routers_said = heard.news.said;
   }
+  standing.heard = timebase.locked ? time : standing.routers_said;
   standing.is_gone = routers > 0 && deaf == routers;
   standing.is_ailing = 2 * doubtful > routers;
   return standing;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "media/route.h"
+#include "time/timebase.h"
 #include "venue/twin_stream.h"
 
 namespace framelock {
@@ -18,9 +19,8 @@ class TwinWatch {
 
   /// Whether the twin is sending its part of the flow to that hub.
   bool shares(MonoTime now, Id hub, const Flow& flow) const;
-  /// `time` is the gateway's show time. Of the routers' words it takes the nearest, as one clock may be
-  /// wrong.
-  TwinStanding standing(MonoTime now, ShowTime time) const;
+  /// Of the routers' words it takes the nearest to the gateway's time, as one clock may be wrong.
+  TwinStanding standing(MonoTime now, const Timebase& timebase) const;
   /// The latest that any router has passed on.
   const SourceStatus& status() const { return latest_; }
 
