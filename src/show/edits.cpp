@@ -19,22 +19,45 @@ struct Difference {
   bool is_picture = false;
 };
 
-/// By subject: each setting and comment, as an edit that has made it so.
-std::map<std::string, std::string> statements_in(const std::string& text) {
-  std::map<std::string, std::string> statements;
+struct Statement {
+  std::string edit;     ///< One that has made it so.
+  std::string entries;  ///< Of a list, which are too long to print.
+
+  bool operator==(const Statement&) const = default;
+};
+
+/// A table with no name goes by its place, as in "link 2", and another takes that place if it is removed. So a
+/// list of them is a subject too.
+void add_to_nameless_lists(std::vector<std::string> key, const std::string& entry,
+                           std::map<std::string, Statement>& statements) {
+  for (; !key.empty(); key.pop_back()) {
+    const std::size_t space = key.back().find_last_not_of("0123456789");
+    if (space == std::string::npos || space != key.back().find(' ')) continue;
+    key.back().resize(space);
+    const std::string subject = fmt::format("the list {}", fmt::join(key, ": "));
+    Statement& list = statements[subject];
+    list.edit = "changed " + subject;
+    list.entries += entry;
+  }
+}
+
+/// By subject: each setting and comment.
+std::map<std::string, Statement> statements_in(const std::string& text) {
+  std::map<std::string, Statement> statements;
   for (const auto& [key, value] : flatten_settings(text)) {
     const std::string subject = fmt::to_string(fmt::join(key, ": "));
-    statements[subject] = fmt::format("set {} = {}", subject, value);
+    statements[subject].edit = fmt::format("set {} = {}", subject, value);
+    add_to_nameless_lists(key, statements[subject].edit, statements);
   }
   for (const auto& [key, before] : flatten_order(text)) {
     const std::string subject = fmt::to_string(fmt::join(key, ": "));
-    statements[subject] = fmt::format("put {} {}", subject, before.empty() ? "first" : "after " + before);
+    statements[subject].edit = fmt::format("put {} {}", subject, before.empty() ? "first" : "after " + before);
   }
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     if (line.ends_with('\r')) line.pop_back();
     if (const std::size_t start = line.find('#'); start != std::string::npos)
-      statements[line.substr(start)] = "wrote " + line.substr(start);
+      statements[line.substr(start)].edit = "wrote " + line.substr(start);
   }
   return statements;
 }
@@ -44,8 +67,8 @@ std::vector<Difference> differences(const ShowFile& from, const ShowFile& to) {
   const auto after = statements_in(to.text);
   std::vector<Difference> found;
   for (const auto& [subject, statement] : before) {
-    if (const std::string* now = lookup(after, subject); now == nullptr || *now != statement)
-      found.push_back({subject, statement});
+    if (const Statement* now = lookup(after, subject); now == nullptr || *now != statement)
+      found.push_back({subject, statement.edit});
   }
   for (const auto& [subject, statement] : after) {
     if (!before.contains(subject)) found.push_back({subject, "took out " + subject});

@@ -61,6 +61,14 @@ TEST_F(LaterEdits, IncludeTheOrderOfTables) {
   EXPECT_THAT(undone(stale, {2}), Contains(HasSubstr("put venue x after venue y")));
 }
 
+TEST_F(LaterEdits, IncludeTheRemovalOfATableThatHasNoName) {
+  in_force.text = R"(rtp = [{ to = "x" }, { to = "y" }])";
+  apply({R"(rtp = [{ to = "x" }])"});
+  const ShowFile stale{R"(rtp = [{ to = "y" }])"};
+  EXPECT_THAT(undone(stale), ElementsAre("version 2 (by anna) changed the list rtp"));
+  EXPECT_THAT(undone(stale, {2}), IsEmpty());
+}
+
 TEST_F(LaterEdits, IncludeAPictureThatAnotherFolderLacksWhateverItsTextSays) {
   const ShowFile stale{in_force.text, {{"still/slate.png", {1}}}};
   apply({in_force.text, {{"still/slate.png", {2}}}});
