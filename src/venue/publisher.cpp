@@ -230,7 +230,7 @@ bool Publisher::is_idle(MonoTime now, Id source) const {
   constexpr Duration kMissedFor = 10min;
   const SourceStatus& twin = twin_.status();
   return !is_wanted(source) && std::ranges::count(announced_.shed, source, &std::pair<Id, Id>::second) == 0 &&
-         (!newest_frames_.contains(source) || now - last_signal_.at(source) > kMissedFor) &&
+         (seen_.at(source).newest == 0 || now - seen_.at(source).at > kMissedFor) &&
          (twin.said == ShowTime{} || std::ranges::count(twin.no_signal, source) > 0);
 }
 
