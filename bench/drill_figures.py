@@ -25,11 +25,14 @@ def main() -> None:
             return
         report = json.loads((out / "report.json").read_text())
     failed = re.findall(r"^FAILED (\d)", run.stdout, re.MULTILINE)
+    for complaint in re.findall(r"^FAILED \d.*\n +- (.{1,110})", run.stdout, re.MULTILINE)[:3]:
+        print(f"- {complaint}")
     cores = sum(use for role, use in report["cores"].items() if role != "emulator")
+    roles = " ".join(f"{role} {use:.2f}" for role, use in sorted(report["cores"].items()))
     print(f"{name}: {'passed' if report['passed'] else 'FAILED ' + '+'.join(failed)}, {report['repeats']} repeats, "
           f"{report['stalled_frames']} stalled, cut p99 {report['cut_ms']['p99']:.0f} ms, "
           f"{report['wan_bytes'] / report['needed_bytes']:.3f} times the bytes, "
-          f"{report['hub_bytes'] / 1e9:.1f} GB between hubs, {cores:.2f} cores")
+          f"{report['hub_bytes'] / 1e9:.1f} GB between hubs, {roles}, {cores:.2f} cores")
 
 
 if __name__ == "__main__":
