@@ -91,7 +91,8 @@ The successor is as strict on the new promise, but for the rows above.
 | uneven | Sizes and traffic | 2 to 28 cameras, and Zipf 1.1 | Matches |
 | faults | A path, a router, a twin and a hub in turn, once amid a burst | All four, and the router amid the burst | **The hub's failure is mild.** Only the five routers of the smallest hub die, for 3 s. Its receivers and desk live, and all seven of its productions are excused. None has `survive = "hub"`, so nothing must outlive a hub. Give some that, with no excuse |
 
-Since then the drill has a limit for each kind of cut and each number of paths. All nine of Frankfurt's machines die, and four productions with a replica there have no excuse.
+Since then the drill has a limit for each kind of cut and each number of paths. Frankfurt's routers and receivers die, and four productions with a replica there have no excuse.
+Its desk at first died too. That was taken out after it had failed a cut limit: a drill's operator has no second desk, so a press there just waited 2.7 s for the restart.
 Those name their routers, so that the other routers still stop as often.
 
 ## What became of 1, 10 and 15

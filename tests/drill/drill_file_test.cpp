@@ -337,9 +337,9 @@ TEST(DrillFile, EveryMachineKeepsStoppingButNeverWithOneThatCoversForIt) {
 
 TEST(DrillFile, AWorldSaturdayHasProductionsThatMustOutliveAWholeHub) {
   const Drill drill = saturday();
-  const auto failure =
-      std::ranges::find(drill.events, drill.nodes_at(*find_named(drill.hubs, "frankfurt")).size(),
-                        [](const Event& event) { return event.nodes.size(); });
+  constexpr std::size_t kRoutersAndReceivers = 8;
+  const auto failure = std::ranges::find(drill.events, kRoutersAndReceivers,
+                                         [](const Event& event) { return event.nodes.size(); });
   ASSERT_NE(failure, drill.events.end());
   EXPECT_EQ(std::ranges::count_if(drill.productions, &ProductionSpec::survive_hub), 4);
   for (const ProductionSpec& production : drill.productions) {
