@@ -1,5 +1,7 @@
 #include "router/production/leasing.h"
 
+#include "show/crossing.h"
+
 namespace framelock {
 namespace {
 
@@ -9,13 +11,27 @@ constexpr Duration kBetweenChanges = 250ms;
 constexpr Duration kLookBack = 100ms;
 constexpr Duration kAlarmHold = 5s;
 
+/// Whether any camera's frames reach the hub before their tick is closed. If not, a lease would have nothing
+/// to send ahead, and would only slow a cut whenever a receiver stops (journal/world-saturday.md).
+bool has_slack(const Show& show, const Production& production, Id hub) {
+  return std::ranges::any_of(production.venues, [&](Id venue) {
+    const Site& site = show.sites.at(venue);
+    Duration way = kMaxDelay;
+    for (const Id gateway : site.gateways)
+      way = std::min(way, std::ranges::min(usual_ways(show, show.nodes.at(gateway).site, hub)));
+    return std::ranges::any_of(site.cameras, [&](Id camera) {
+      return show.flows.at(camera).intake + way + schedule::kLeastLead < production.longest_delay();
+    });
+  });
+}
+
 }  // namespace
 
 void Leasing::on_show(const Production& production) {
   production_ = &production;
   recipients_.clear();
   const Show& show = node_.show();
-  may_lease_ = production.leases &&
+  may_lease_ = production.leases && has_slack(show, production, node_.self().site) &&
                routers_at(show, production, node_.self().site).size() == production.routers.size();
   for (const Id output : production.outputs) {
     for (const Delivery& delivery : show.outputs.at(output).deliveries) {
