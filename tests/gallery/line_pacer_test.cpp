@@ -32,7 +32,7 @@ struct HomeViewer {
       line_free =
           std::max(line_free, now) + from_seconds(static_cast<double>(kBytes.at(grade)) * 8e-6 / mbps);
       const MonoTime arrival = line_free + delay + scaled(jitter, std::uniform_real_distribution()(dice));
-      answers.emplace_back(arrival + delay, shown);
+      answers.emplace_back(arrival + delay + sloth, shown);
       seen.ages.push_back(arrival.time_since_epoch() - shown * 20ms);
       seen.worst_grade = std::max(seen.worst_grade, grade);
     }
@@ -43,6 +43,7 @@ struct HomeViewer {
   double mbps = 10;
   Duration delay = 10ms;
   Duration jitter = 5ms;
+  Duration sloth{};  ///< Of its answers.
   LinePacer pacer{Rate{}, true};
   MonoTime now{1h};
   MonoTime line_free;
@@ -80,6 +81,41 @@ TEST(LinePacer, FollowsALineDownAndUpAgain) {
   const HomeViewer::Seen seen = viewer.watch(2s);
   EXPECT_EQ(seen.ages.size(), 100U);
   EXPECT_EQ(seen.worst_grade, 0);
+}
+
+TEST(LinePacer, FollowsALineThatLosesOnlySomeOfItsRate) {
+  for (const auto& [before, after] : {std::pair(200.0, 50.0), {80, 40}, {20, 14}, {10, 7}}) {
+    HomeViewer viewer{before};
+    viewer.watch(10s);
+    viewer.mbps = after;
+    viewer.watch(3s);
+    EXPECT_LT(viewer.watch(20s).age(0.95), 90ms) << before;
+  }
+}
+
+TEST(LinePacer, DoesNotTakeAPauseForANarrowLine) {
+  for (const Duration pause : {100ms, 200ms, 400ms}) {
+    HomeViewer viewer;
+    viewer.watch(5s);
+    for (int turn = 0; turn < 30; ++turn) {
+      viewer.line_free = viewer.now + pause;
+      viewer.watch(pause + 300ms);
+      ASSERT_GE(viewer.watch(2s).ages.size(), 36U) << pause / 1ms << " ms, in turn " << turn;
+    }
+  }
+}
+
+TEST(LinePacer, KeepsItsRateThoughTheViewerIsSlowToAnswerInSpells) {
+  for (unsigned seed = 0; seed < 5; ++seed) {
+    HomeViewer viewer;
+    viewer.dice.seed(seed);
+    std::size_t instants = 0;
+    for (int spell = 0; spell < 300; ++spell) {
+      viewer.sloth = viewer.dice() % 3 == 0 ? static_cast<int>(20 + viewer.dice() % 60) * 1ms : 0ms;
+      instants += viewer.watch(200ms).ages.size();
+    }
+    EXPECT_GE(instants, 18U * 60) << seed;
+  }
 }
 
 TEST(LinePacer, RecoversFromAStallAndFromALongerRoute) {

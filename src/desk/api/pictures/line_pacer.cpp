@@ -77,6 +77,8 @@ bool LinePacer::note_got(MonoTime now, FrameNumber frame) {
     end_trial(sent.bytes);
   } else if (sent.at >= cut_at_) {  // What was sent before says nothing of the new budget.
     round_.bytes += sent.bytes;
+    round_.longest_wait =
+        std::max(round_.longest_wait, std::pair(now - std::exchange(round_.last_at, now), sent.bytes));
     round_.quickest = std::min(round_.quickest, trip);
     if (++round_.instants < kLeastInRound || now < round_.began + kRound) return true;
     end_round(now);
@@ -96,17 +98,29 @@ void LinePacer::end_trial(double bytes) {
 void LinePacer::end_round(MonoTime now) {
   const double seconds = to_seconds(now - round_.began);
   const Duration trip_before = std::exchange(trip_at_cut_, {});
+  const double offered = budget_.value_or(full_bytes_ * rate_.per_second());
   if (round_.quickest > empty_trip() + kMostQueue) {
-    const double carried = round_.bytes / seconds;
-    carried_ = std::min(carried, budget_.value_or(carried));
-    budget_ = std::max(kCut * carried_, kLeastBudget);
+    // One pause, as of Wi-Fi or of the browser, says nothing of the line's rate.
+    const auto [pause, bytes] = round_.longest_wait;
+    const double passed = (round_.bytes - bytes) / std::max(seconds - to_seconds(pause), 1e-3);
+    // A slow viewer looks like a short queue, and cuts for that must not add up. So only a long one, or one
+    // that outlasts a cut, says that the line has become narrower.
+    if (round_.quickest > empty_trip() + 2 * kOverdue) proven_ = std::min(proven_, passed);
+    if (trip_before > 0s && passed < offered) proven_ *= 0.9;
+    carried_ = std::max(proven_, std::min(passed, 1.1 * offered));
+    budget_ = std::max(std::min(offered, kCut * carried_), kLeastBudget);
     cut_at_ = now;
     trip_at_cut_ = round_.quickest;
     // A delay that a cut has not changed is no queue of ours.
     if (std::chrono::abs(round_.quickest - trip_before) < kMostQueue / 3) quickest_.fill(round_.quickest);
   } else if (budget_) {
-    // It creeps past what the line last carried, and hurries once that is clearly out of date.
-    *budget_ *= std::pow(*budget_ < 1.15 * carried_ ? 1.1 : 2.5, std::min(seconds, 1.0));
+    // An instant is on the line for less than its trip.
+    const double at_least = round_.bytes / round_.instants / std::max(to_seconds(round_.quickest), 1e-3);
+    proven_ =
+        std::max({proven_ * std::pow(0.97, seconds), at_least, std::min(round_.bytes / seconds, offered)});
+    // It creeps past what the line last carried, and hurries while it is far from that.
+    const bool is_near = offered >= kCut * std::max(carried_, proven_) && offered < 1.15 * carried_;
+    *budget_ *= std::pow(is_near ? 1.1 : 2.5, std::min(seconds, 1.0));
     if (*budget_ > 2 * full_bytes_ * rate_.per_second()) budget_.reset();
   }
 }

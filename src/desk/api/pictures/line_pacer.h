@@ -43,6 +43,8 @@ class LinePacer {
     double bytes = 0;  ///< Confirmed since.
     int instants = 0;
     Duration quickest = Duration::max();
+    MonoTime last_at = began;
+    std::pair<Duration, double> longest_wait;  ///< For one instant, and that one's bytes.
   };
 
   void end_trial(double bytes);
@@ -62,6 +64,7 @@ class LinePacer {
   Round round_;
   MonoTime cut_at_ = MonoTime::min();
   Duration trip_at_cut_{};  ///< The last round's quickest, if that round cut the budget.
+  double proven_ = 0;       ///< The most bytes a second that have lately passed with no queue.
   double carried_ = 0;      ///< Bytes a second, when the line was last full.
   /// The quickest trips in this span and in the last.
   std::array<Duration, 2> quickest_{Duration::max(), Duration::max()};
