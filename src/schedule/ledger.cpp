@@ -32,7 +32,7 @@ std::optional<Ledger> Ledger::restore(const Stored& stored) {
   return ledger;
 }
 
-bool Ledger::apply(const CommittedTick& committed) {
+bool Ledger::apply(const CommittedTick& committed, std::optional<ScheduleState>* before_adoption) {
   invariant(committed.tick >= next, "ticks are applied once each, in order");
   PerMember<CommandBatch> batches;
   for (int owner = 0; owner < kMembers; ++owner) {
@@ -41,6 +41,10 @@ bool Ledger::apply(const CommittedTick& committed) {
     if (!batch) return false;
     batches[owner] = *std::move(batch);
   }
+  const auto adopts = [&](const CommandBatch& batch) {
+    return batch.adopt && state.adoption.is_before(batch.adopt->version);
+  };
+  if (before_adoption != nullptr && std::ranges::any_of(batches, adopts)) *before_adoption = state;
   for (int owner = 0; owner < kMembers; ++owner) apply_slot(state, committed.tick, owner, batches[owner]);
   next = committed.tick + 1;
   return true;

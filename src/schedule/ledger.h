@@ -42,7 +42,8 @@ struct Ledger {
 
   /// The ticks between `next` and this one were empty. If a batch does not decode, it changes nothing and
   /// returns false: a router that passed over it would differ from one that could read it.
-  bool apply(const CommittedTick& committed);
+  /// `before_adoption` gets a copy of the state if the tick may adopt a new version of the show.
+  bool apply(const CommittedTick& committed, std::optional<ScheduleState>* before_adoption = nullptr);
   void begin(const Generation& fresh, FrameNumber first_tick);
 };
 

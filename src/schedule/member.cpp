@@ -108,7 +108,7 @@ void Member::learn(MonoTime now, int peer, const Report& report) {
 void Member::commit(MonoTime now) {
   const FrameNumber from = ledger_.next;
   const bool had_run = ledger_.has_run();
-  const CommitResult committing = slots_.commit(ledger_);
+  const CommitResult committing = slots_.commit(ledger_, &before_adoption_);
   if (ledger_.next > from) committed_at_ = now;
   // From then on its tickets count, so a start must soon be able to see that.
   if (!had_run && ledger_.has_run()) archive_.need_snapshot();

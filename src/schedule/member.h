@@ -1,6 +1,8 @@
 // One router's part in one production's schedule. docs/schedule.md explains the protocol.
 #pragma once
 
+#include <utility>
+
 #include "schedule/applicant.h"
 #include "schedule/archive.h"
 #include "schedule/cross_check.h"
@@ -96,6 +98,8 @@ class Member {
   const Ledger& ledger() const { return ledger_; }
   /// After every tick up to `committed()`.
   const ScheduleState& state() const { return ledger_.state; }
+  /// As it was just before it adopted a version, if it has done so since the last call.
+  std::optional<ScheduleState> take_state_before_adoption() { return std::exchange(before_adoption_, {}); }
   FrameNumber committed() const { return ledger_.next - 1; }
   /// The frames that it may air. Empty unless `trusted()`.
   TickRange airable() const { return trusted() ? TickRange{ledger_.first, committed()} : TickRange{}; }
@@ -182,6 +186,7 @@ class Member {
   Papers papers_;
   Archive archive_;
   Ledger ledger_;
+  std::optional<ScheduleState> before_adoption_;
   Life life_;
   Callers callers_;
   std::map<Id, Told> told_;

@@ -128,7 +128,7 @@ void Slots::contest(TickRange ticks, bool afresh) {
   }
 }
 
-CommitResult Slots::commit(Ledger& ledger) const {
+CommitResult Slots::commit(Ledger& ledger, std::optional<ScheduleState>* before_adoption) const {
   std::vector<CommittedTick> filled;
   for (;;) {
     CommittedTick committed{ledger.next};
@@ -146,7 +146,7 @@ CommitResult Slots::commit(Ledger& ledger) const {
     if (empty) {
       ledger.next = last_alike + 1;
     } else {
-      if (!ledger.apply(committed)) return {std::move(filled), true};
+      if (!ledger.apply(committed, before_adoption)) return {std::move(filled), true};
       filled.push_back(std::move(committed));
     }
   }

@@ -49,7 +49,7 @@ class Slots {
   void contest(TickRange ticks, bool afresh);
 
   /// Moves the ledger past every tick whose three slots are decided. Returns those that held a batch.
-  CommitResult commit(Ledger& ledger) const;
+  CommitResult commit(Ledger& ledger, std::optional<ScheduleState>* before_adoption = nullptr) const;
   /// Those from tick `first` on that have not been given up.
   void for_each_batch(FrameNumber first, const BatchVisitor& visit) const;
   /// The oldest tick that it can still tell.

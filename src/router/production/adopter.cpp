@@ -55,9 +55,11 @@ void Adopter::on_show(MonoTime now) {
   if (shows_.empty() || !adoption().is_before(shows_.back()->version)) behind_since_ = now;
   if (!shows_.empty() && member_.joined() && node_.timebase().locked &&
       shows_.back()->digest != show->digest) {
-    for (const std::string& loss : find_losses(*shows_.back(), *show, member_.state(), member_.committed()))
+    const ScheduleState& state = overtaken_ ? *overtaken_ : member_.state();
+    for (const std::string& loss : find_losses(*shows_.back(), *show, state, member_.committed()))
       spdlog::warn("version {} of the show was forced, though {}", show->version, loss);
   }
+  overtaken_.reset();
   if (shows_.size() >= kMostShows) {
     const auto is_unadopted = [&](const ShowPtr& each) { return each->version > adoption().version; };
     const auto skipped = std::ranges::find_if(shows_, is_unadopted);
@@ -66,7 +68,9 @@ void Adopter::on_show(MonoTime now) {
   shows_.push_back(show);
 }
 
-void Adopter::follow() {
+void Adopter::follow(std::optional<ScheduleState> before_adoption) {
+  if (before_adoption && !overtaken_ && adoption().version > shows_.back()->version)
+    overtaken_ = std::move(before_adoption);
   if (shows_.size() == 1 || !member_.joined() || shows_[1]->version > adoption().version) return;
   const FrameNumber oldest = member_.committed() - member_.state().rate.frames_in(kHistory);
   const std::uint64_t file = shows_[0]->digest;

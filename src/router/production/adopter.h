@@ -18,7 +18,7 @@ class Adopter {
 
   void on_show(MonoTime now);
   /// Call it after each poll of the member.
-  void follow();
+  void follow(std::optional<ScheduleState> before_adoption);
 
   /// Adds the entry that the state lacks, if any. `leaving` is the first frame that has yet to leave.
   void offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumber tick, CommandBatch& batch);
@@ -43,7 +43,9 @@ class Adopter {
   const schedule::Member& member_;
   Id id_;
   std::vector<ShowPtr> shows_;  ///< The node's, and before it those that the state may still name.
-  MonoTime behind_since_;       ///< When it got the first of the versions that the state lacks.
+  /// The last state under the node's version, if the other two routers have adopted a later one.
+  std::optional<ScheduleState> overtaken_;
+  MonoTime behind_since_;                    ///< When it got the first of the versions that the state lacks.
   FrameNumber offered_ = schedule::kNoTick;  ///< The last tick in which it put an entry.
   std::uint64_t offered_version_ = 0;        ///< Of its last Adopt.
   FrameNumber offered_frame_ = 0;            ///< Likewise.

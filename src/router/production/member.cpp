@@ -118,7 +118,7 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
     diverged_alarm_until_ = now + kMendedAlarmLasts;
   if (usher_.is_seated()) log_.follow(*production_, member_.state(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
-  adopter_.follow();
+  adopter_.follow(member_.take_state_before_adoption());
 
   update_cut_list(commands_.settle(now));
   if (member_.joined() && node_.timebase().locked)
