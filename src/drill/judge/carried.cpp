@@ -149,8 +149,11 @@ void check_carried(Hearing& hearing) {
     if (production.carried.empty()) continue;
     std::vector<Stint> stints = stints_of(show, hearing.terms, show.outputs.at(production.outputs.front()));
     for (const Id output : production.outputs) {
-      for (const Id replica : show.outputs.at(output).replicas)
-        stints.front().hubs.insert(show.nodes.at(replica).site);
+      for (Stint& stint : stints) {
+        if (stint.routers != production.routers) break;
+        for (const Id replica : show.outputs.at(output).replicas)
+          stint.hubs.insert(show.nodes.at(replica).site);
+      }
     }
     for (const auto& [hub, times] : times_by_hub(stints)) {
       for (const Span at_hub : times) check_hub(hearing, production, stints, hub, at_hub);
