@@ -71,8 +71,14 @@ A test that moved the order through 20 phases did not meet the race without the 
 | test | fails on | what is known |
 | --- | --- | --- |
 | `TenthTooMuchInAnyLayout/FarStandby` | 4 seeds of 32, and 2 before these mends | The standby in another hub is not limited until a frame breaks or all its packets wait. Until then it sends what the first replica sheds, with parity, and the queue reaches 100 ms |
-| `TwinGatewaysLedByEither.FollowAPause*/0` | 10 draws of 16 | In the one that was read, the twins gave one picture two numbers. `RepeatOneFrameForEachSlip*/0` did too. Not traced |
-| `OutputRemoval.ThatIsForced*` | 3 seeds of 12 | Only two routers had logged the loss when `apply` answered |
-| `Congestion.KnownBugCarriedCamerasAreBackSoon*` | 4 draws of 12 | It does not meet its bug |
-| `Congestion.ARouterKnowsWhatIsShed*` | 1 seed of 2 | Its operators made only seven takes that count, and two were warm |
-| `AsRunLog.ADayGoesEachHour*` | 11 seeds of 12 | No day expires. It polls with uptimes of its own, which it may be reading by a clock that the seed has set |
+| `Congestion.ARouterKnowsWhatIsShed*` | 5 seeds of 12 | The test seems to be wrong. It wants five cold takes to each warm one, of the 5 to 13 that its operators happen to make. In three failing seeds, 6 of the 9 warm takes were of a camera taken within the last second. The other three were not traced |
+| `Routers.KnownBugOutputsThatAreNotShed*`, as it was | 8 seeds of 12, and 9 before the media plane changed | The product is wrong, and by more than the test's one seed showed. On 5 seeds, seven outputs that are not shed lose 14 to 79 frames of 150. On 2, four or five outputs are shed and the rest are clean. It now searches the seeds |
+
+## Mended since
+
+| test | who was wrong | cause |
+| --- | --- | --- |
+| `TwinGatewaysLedByEither.*/0` | the product, by a wrong answer | [Twins that got the time together](one-table.md#twins-that-get-the-time-together) each laid a table |
+| `OutputRemoval.ThatIsForced*` | the product | A router that got the file after the other two had adopted it found nothing left to lose, and never logged the loss. It now keeps the state from just before. 32 seeds of 32 pass |
+| `AsRunLog.ADayGoesEachHour*` | the test | It read uptimes from 0 by a desk's clock, which the seed had started elsewhere. They now count from that desk's present, and 12 seeds of 12 pass |
+| `Congestion.KnownBugCarriedCamerasAreBackSoon*` | the test | It met its bug on 10 seeds of 12, so the bug is still there. It now tries seeds until one does, with the same limits on each |

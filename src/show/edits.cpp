@@ -26,8 +26,8 @@ struct Statement {
   bool operator==(const Statement&) const = default;
 };
 
-/// A table with no name goes by its place, as in "link 2", and another takes that place if it is removed. So a
-/// list of them is a subject too.
+/// A table with no name goes by its place, as in "link 2", and another takes that place if it is removed. So
+/// a list of them is a subject too.
 void add_to_nameless_lists(std::vector<std::string> key, const std::string& entry,
                            std::map<std::string, Statement>& statements) {
   for (; !key.empty(); key.pop_back()) {
@@ -51,7 +51,8 @@ std::map<std::string, Statement> statements_in(const std::string& text) {
   }
   for (const auto& [key, before] : flatten_order(text)) {
     const std::string subject = fmt::to_string(fmt::join(key, ": "));
-    statements[subject].edit = fmt::format("put {} {}", subject, before.empty() ? "first" : "after " + before);
+    statements[subject].edit =
+        fmt::format("put {} {}", subject, before.empty() ? "first" : "after " + before);
   }
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {

@@ -137,7 +137,7 @@ class GatewayTables {
   ShowTime in_touch_since_;                 ///< With the routers, and with a twin that was gone.
   ShowTime first_heard_ = ShowTime::max();  ///< From the routers.
   bool decides_alone_ = false;              ///< As in TableReport.
-  ShowTime alone_since_;  ///< It has said so, and the twin's news from before that has run out.
+  ShowTime alone_since_;          ///< It has said so, and the twin's news from before that has run out.
   ShowTime twin_has_news_until_;  ///< Of a twin that is silent only because it lacks the time.
   ShowTime twin_gone_since_;
   bool twin_decides_alone_ = false;

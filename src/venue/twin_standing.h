@@ -19,8 +19,8 @@ struct TwinStanding {
   bool is_gone = false;    ///< No router hears it tell the time.
   bool is_ailing = false;  ///< Most routers hear it far worse than they do this gateway.
   ShowTime heard;          ///< When the latest of this came.
-  /// Routers tell a gateway that lacks the show's time as they do any other, but its twin heeds nothing that it
-  /// says.
+  /// Routers tell a gateway that lacks the show's time as they do any other, but its twin heeds nothing that
+  /// it says.
   bool lacks_time = false;
   bool twin_lacks_time = false;
 

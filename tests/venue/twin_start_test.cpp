@@ -19,7 +19,8 @@ struct Twin {
   bool is_dead = false;
 };
 
-/// The camera runs free, so near to the middle between two frames that each twin would choose a different one.
+/// The camera runs free, so near to the middle between two frames that each twin would choose a different
+/// one.
 class TwinStart {
  public:
   explicit TwinStart(const std::array<Twin, 2>& twins) : twins_(twins) {
@@ -76,12 +77,13 @@ class TwinStart {
     const ShowTime now = kStart + since;
     const FrameNumber picture = kRate.frame_at(now);
     TwinStream& camera = *gateways_.at(index).camera;
-    const Sighting sighting{.arrival = now,
-                            .ssrc = 7,
-                            .timestamp = static_cast<std::uint32_t>(picture * 1800 + (since < kJump ? 0 : 90'000)),
-                            .frame = picture + index,
-                            .captured = now,
-                            .came = now};
+    const Sighting sighting{
+        .arrival = now,
+        .ssrc = 7,
+        .timestamp = static_cast<std::uint32_t>(picture * 1800 + (since < kJump ? 0 : 90'000)),
+        .frame = picture + index,
+        .captured = now,
+        .came = now};
     const auto frame = camera.place(sighting).placed();
     if (frame && camera.admit(now, 7, *frame, {}) && is_heard(index, since)) frames[picture].insert(*frame);
   }

@@ -92,8 +92,9 @@ TEST(AsRunLog, ADayGoesEachHourOnceItIsOlderThanTheShowKeeps) {
   AsRunLog log(studio.desk(), disk, disk);
   log.on_show();
   std::vector<std::size_t> sizes;
+  const MonoTime started = studio.desk().timebase().mono(now);
   for (const Duration uptime : {0min, 59min, 60min, 61min, 120min, 180min}) {
-    log.poll(MonoTime(uptime));
+    log.poll(started + uptime);
     sizes.push_back(disk.contents.log.rows().size());
   }
   EXPECT_THAT(sizes, ElementsAre(3, 3, 2, 2, 1, 1));
