@@ -1,7 +1,7 @@
 # The agreed show, checked on real processes
 
 Applies, moves, spares, orders and starts on two routers are new. Someone who wrote none of them recorded what clients sent and got while nodes failed,
-and checked the record against the promises. The program was built from `next` at 7266e258. Later mends have not been checked.
+and checked the record against the promises. The program was built from `next` at 7266e258. The mends were [checked later](#the-mends-checked).
 
 The check found seven faults. One loses acknowledged bookings with a single bad disk.
 
@@ -113,8 +113,6 @@ They are numbered in the order in which they were found.
 
 ## What became of the finds
 
-The check has not been made again on these mends.
-
 | find | fate | shown by |
 | --- | --- | --- |
 | 1 | Mended. Only the catalogue says that a file is in force | Its script, and a `LiveApply` test |
@@ -124,3 +122,36 @@ The check has not been made again on these mends.
 | 5 | Mended. An era inherits the most advanced ledger of any router that is heard starting, seated or not, and waits until it has that ledger | `MovesOffAir.ByAnOrderKeepWhatOnlyTheLeaverHasSaved`, which fails without it. The script lost nothing in four runs, of which three needed the order |
 | 6 | `apply` and the manual now say that a machine may keep its own settings | A `LiveApply` test |
 | 7 | Mended. `apply` took the catalogue to need an order only if two of its seats were silent. It now also asks whether its routers wait for one, as `start` does | Its script, and `LiveApply.FinishesAForcedMove*` |
+
+## The mends, checked
+
+Someone who wrote none of the mends ran the same rig on 67d3acec. Its applies now keep the file's last line. Each run was made once.
+
+| run and seed | power cuts | with an empty or old disk | with a router dead | acknowledged | files applied | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| seat 21 | 19 | 8 | 5 | 1,401 | 19 | passed |
+| standin 22 | 20 | 9 | 6 | 1,613 | 20 | passed |
+| standin 23, in two hubs | 17 | 6 | 6 | 873 | 17 | passed |
+| slow 25 | 13 | 3 | 6 | 1,465 | 28 | passed |
+| mixed 24, in two hubs | 0 | | | 3,769 | 42 | passed |
+
+No start needed an order. All 23 with a router dead were live within 3.8 s.
+
+| case | result |
+| --- | --- |
+| For 100 s, four engineers add and remove cameras in copies of any age, through both desks, with 11 power cuts and 5 empty disks | 137 were applied, 251 refused as stale, 108 refused otherwise, and 27 unknown. In the last file every applied edit stood, and no refused one |
+| From one copy, one engineer removes an output's second destination, and another its first | **Find 8.** Both were told "Applied", and the second destination was back. [Mended](bug-an-apply-undoes-another.md), and run again |
+| An order from a router that lagged. The two with the missing cuts return empty, or leave the file. Then the power fails, and both desks lose their disks | The log was in doubt at every step |
+| The same, where one of the two returns on its own disk, or both do | In doubt until then, and whole afterwards |
+| A power cut as an order makes its version | The same command finished it |
+
+**Undoing a claim** ([step 11](../docs/schedule-safety.md)) was read against `founders.cpp`, and no fork or lost take was found beyond those that the page lists. These were tried, on paper:
+
+| history | what stops it |
+| --- | --- |
+| The newcomer votes on a hung disk, and restarts with its mark | Every answer meanwhile needed both stayers' disks |
+| It promises, and then takes the seat with the other stayer | A life with a proposal takes no seat, and one stayer can commit no claim for the next life |
+| The stayers start together, and one of them then undoes the claim from its older state | An answer of that generation needs two disks, and a new ticket needs both stayers', so it has the newer state |
+| Each stayer undoes the claim in turn | Both starts have the leaver, which promises once |
+| The seat passes on to a third router first | The handover then names the newcomer's ticket, which nobody holds |
+| A newcomer's old disk asks again long afterwards, so that the first leaver's ticket counts | The stayer that saved the new claim has every earlier answer |

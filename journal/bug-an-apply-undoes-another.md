@@ -21,6 +21,9 @@ Two things cannot carry a mark, and go by the host and path that they came from:
 - **A picture.** `framelock show` gives the newest text to a folder that may still have the old slate. Trusting the mark would have put that slate back.
 - **A reloaded file.** Many nodes read it at once, perhaps from a read-only mount, so none writes it. A reload may overwrite what earlier reloads did, as in every release, but not an apply that its file has not seen.
 
+**A hole in the first build.** A table with no name goes by its place. One engineer removed the second of two destinations, and another the first, from the same copy. That looked like a change of the first, which nobody had edited,
+so the second came back. A list of such tables is now a subject too. Test: `LaterEdits.IncludeTheRemoval*`.
+
 **Cost.** A script that writes the whole file afresh, and changes one setting twice, cannot be told from two engineers. It needs `--edited-from`, or to keep the last line. Two tests did that, and were changed.
 An editor that saves over the mark has the same effect. `--force` would serve, but also takes cameras off the air, which is why there is a narrower flag.
 

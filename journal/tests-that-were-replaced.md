@@ -148,3 +148,41 @@ Both are now checked, the second against the same slot without its commands. Tha
 | --- | --- | --- | --- |
 | carries out another version's commands, and answers none | missed | missed | caught in 12 s |
 | answers in the wrong order | missed | missed | caught in 2 s |
+
+## From 3e4ad881 on
+
+Someone who wrote none of them read every hunk that takes a line out of `tests`, and all changes to the judge, the recorder, the simulator and the drills. `src/sim/schedule` did not change.
+
+| change | verdict |
+| --- | --- |
+| Stalls and slow syncs no longer excuse a cut or an answer. The stall watch takes off its own waits for a core, and reports nothing without real-time priority | Stricter |
+| The recorder reads a picture once | As strict, but for copies that have not been handed on when a receiver stops. One changed byte was planted in memory that a copy shares with the air, in a copy alone, and on air alone. The judge caught each. No test keeps that so |
+| The judge lets a spare make an output | Needed, and a little loose. In a drill with a fault of a replica that lasts about 30 s, the spare's pictures are accepted at any time, even before that fault. Its stint also ended the check of carried cameras at a hub that only a later output uses. That is restored, with no test |
+| Carried cameras are owed only while their production exists | As strict |
+| `drills/world-saturday.toml` | Harder. Its counts of cameras, rates, venues, productions and outputs are the target's, and each delay is the formula's. Singapore's failure moved from 45 s to 120 s, to make room for Frankfurt's. Frankfurt's desk was then taken out of that failure, after a cut had been slow. So no operator loses a desk in this drill |
+| `AirFromAfar.AHubThat*`, and two tests of the console | A weaker promise, on purpose: a dead hub reads NO REPORT, where it read OFF AIR. The time limits stand |
+| `Desk.AsRun` | Weaker. On a healthy show it repeats a take after `unknown`, and most searches after a 503, for up to 60 s. A false doubt that passes would go unseen there. It has no fault |
+| `Repairing.ASmallFrameWithLittleSlack*` | The latest time to ask is the same. It may now ask sooner |
+| `LiveConsole.Home` | New, and eased from 95% of instants within 150 ms to 80% |
+| `LeastDelay.NoKeyAndNonce*` | New. Its scene was changed to have slices, and lost its operators and all but one camera |
+| `ColdCuts.AreAsQuick*`, `SeatChange.*`, `LiveApply.AnEditOf*`, `Leases.StrainedRouters*`, `Pool.GivesNoPage*` | Stricter |
+| Stills on any output, counts of workers, `--edited-from`, `TwinSearch`'s note, `fuzz.machine`, mutants' texts | They follow the product, and are as strict |
+
+The reader also changed three tests, which [have their own account](lucky-seeds.md#mended-since) and no second reader. `Routers.KnownBug*` is weaker in one way: its limit of 30 repeats must hold on one of 16 seeds, where it had to on the first.
+
+### The link emulator as a layer
+
+It uses the process's `NetworkModel` and seeds, and all senders on a link share one series of draws. Seven drills of 8 s were run once under each form, side by side on eight cores of a busy machine: four cameras and outputs of 100 Mbit/s, at a delay of 150 ms.
+Each figure is the layer's, and then the process's.
+
+| planted fault | verdict of both | repeats | routers' cores | all nodes' cores |
+| --- | --- | --- | --- | --- |
+| none | passed | 0, 0 | 0.258, 0.255 | 0.441, 0.437 |
+| 45% loss | failed | 90, 59 | 0.310, 0.301 | 0.565, 0.567 |
+| a port of 350 Mbit/s at the receiver | failed | 180, 182 | 0.320, 0.320 | 0.531, 0.530 |
+| 110 ms more delay | failed | 506, 528 | 0.401, 0.399 | 0.585, 0.583 |
+| the receiver stopped for 3 s | failed | 6, 7 | 0.292, 0.288 | 0.459, 0.454 |
+| 3 µs more for each packet at routers | passed | 0, 0 | 0.349, 0.345 | 0.549, 0.545 |
+| 30 ms of jitter that reorders | passed | 0, 0 | 0.330, 0.348 | 0.530, 0.549 |
+
+So the layer is as hard on the nodes, and work that is added to them stays theirs. It flatters routers by 5% while packets are reordered, since they then pay the kernel for a batch and not for each packet.
