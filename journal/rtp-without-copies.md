@@ -47,7 +47,23 @@ and gathered sends would need another kind of batch through every socket and tes
 
 - The packets lie in the pool that the frames had, so `check`'s memory and the pool's limit hold as before. They take 6% more room than symbols.
 - A cold cut pays for building its backlog, about 0.25 ms a frame. Twins hash one frame in each sampling time, and proxies copy only while someone watches.
-- The last step gains almost nothing, though in a test it takes four outputs from 200 wakes a frame to under 75. Threads that wake late were probably serving several outputs already.
+- The last step gains almost nothing, though in a test four outputs send their 200 bursts in under 75 wakes. Threads that wake late were probably serving several outputs already.
   A fixed grid was dropped on paper: a burst may be only 170 µs late before the bucket loses rate. So a burst goes early and short instead, and no packet leaves further ahead of its turn than before.
 - Cameras that run free end their frames at different times, so their reader wakes more often than these. An input with two legs, little slack or a small socket is read every millisecond, as before.
 - Counting a twin's packets now uses the code that lays them out, so each format lost its second way to count.
+
+## What is left in a reader
+These runs have 24 cameras and one output, and are one each.
+
+| cores of the readers | with GRO | without |
+| --- | --- | --- |
+| `d0140889`, four threads | 0.95 (five outputs) | 1.39 |
+| now, two threads | 0.32, 0.35, 0.32 | 0.87 |
+| four threads | 0.37 | 0.98 |
+| two, keeping only each payload's first line, as a bound | 0.27 | |
+| two, reading two batches a call in place of eight | 0.35 | |
+
+So the one copy that is left costs 0.06, and the kernel has most of the rest. A gateway has a reader for each 3.6 Gbit/s, second legs included, or two for each worker if that is more.
+Without GRO, Kestrel's readers would take 7 cores in place of 2.7, and only a way round the kernel's sockets could mend that.
+
+The first runs without GRO repeated 143 and 31 frames of 150, on the release and on this. The benchmark had 12 cameras to a thread, and with 4 to a thread neither repeated any.

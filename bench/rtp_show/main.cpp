@@ -112,8 +112,8 @@ class Meter {
 double rounded(double figure) { return std::round(figure * 100) / 100; }
 
 template <class Item, class Start>
-void deal_to_threads(const std::vector<Item>& items, const Start& start) {
-  std::vector<std::vector<Item>> shares(rtp::divide_up(items.size(), kStreamsPerThread));
+void deal_to_threads(const std::vector<Item>& items, std::size_t most, const Start& start) {
+  std::vector<std::vector<Item>> shares(rtp::divide_up(items.size(), most));
   for (std::size_t at = 0; at < items.size(); ++at) shares[at % shares.size()].push_back(items[at]);
   for (std::vector<Item>& share : shares) start(std::move(share));
 }
@@ -197,7 +197,7 @@ nlohmann::json play(const Options& options, const fs::path& folder) {
   std::vector<Camera> all_cameras;
   for (const auto& [id, camera] : show->cameras) all_cameras.push_back(camera);
   std::list<Cameras> cameras;
-  deal_to_threads(all_cameras, [&](std::vector<Camera> some) {
+  deal_to_threads(all_cameras, kStreamsPerThread / (options.no_gro ? 3 : 1), [&](std::vector<Camera> some) {
     cameras.emplace_back(show->rate, std::move(some), !options.no_gro);
   });
   std::list<Monitor> monitors;
@@ -209,7 +209,7 @@ nlohmann::json play(const Options& options, const fs::path& folder) {
     }
   }
   std::vector<std::jthread> watchers;
-  deal_to_threads(all_monitors,
+  deal_to_threads(all_monitors, kStreamsPerThread,
                   [&](std::vector<Monitor*> some) { watchers.push_back(watch(std::move(some))); });
 
   std::this_thread::sleep_for(kWarmUp);

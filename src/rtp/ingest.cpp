@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "media/essence.h"
 #include "media/packet.h"
 #include "plan/budget.h"
@@ -17,6 +19,8 @@ namespace {
 constexpr int kMaxReads = 16;
 /// Without GRO, reading a camera costs more than sending it on.
 constexpr int kThreadsPerWorker = 2;
+/// Without GRO, this fills nearly half a core. A second leg counts again.
+constexpr double kThreadMbps = 3600;
 
 class Reader final : public ServiceLoop {
  public:
@@ -318,8 +322,12 @@ Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timeb
       fmt::format("holders-{:08x}-{:08x}", static_cast<std::uint32_t>(id_of(setup.show->name)),
                   static_cast<std::uint32_t>(setup.self));
   const auto holders = std::make_shared<Holders>(notes.empty() ? notes : notes / name);
-  start<Reader>("rtp in", Priority::kMedia, kThreadsPerWorker * setup.show->nodes.at(setup.self).workers,
-                setup, intake, timebase, tap, holders, inspector);
+  double mbps = 0;
+  for (const Load& load : sources_read(*setup.show, setup.self)) mbps += load.mbps;
+  const int threads = std::max(kThreadsPerWorker * setup.show->nodes.at(setup.self).workers,
+                               static_cast<int>(std::lround(mbps / kThreadMbps)));
+  start<Reader>("rtp in", Priority::kMedia, std::min(threads, kThreadsPerWorker * kMaxWorkers), setup, intake,
+                timebase, tap, holders, inspector);
 }
 
 }  // namespace framelock::rtp
