@@ -156,9 +156,8 @@ nlohmann::json judge(const std::list<Monitor>& monitors, const drill::AsAcked& a
   return report;
 }
 
-nlohmann::json play(const Options& options, const fs::path& folder) {
-  const drill::Drill drill =
-      drill::parse_drill(read_text_file(options.drill), options.drill, options.overrides);
+/// From each time, whether that node runs.
+std::multimap<Duration, std::pair<std::string, bool>> kills_and_starts(const drill::Drill& drill) {
   std::multimap<Duration, std::pair<std::string, bool>> runs_from;
   for (const drill::Event& event : drill.events) {
     if (event.kind <= drill::EventKind::kLimit || event.kind == drill::EventKind::kBurst) continue;
@@ -170,6 +169,25 @@ nlohmann::json play(const Options& options, const fs::path& folder) {
         runs_from.emplace(event.at + *event.lasts, std::pair(node, true));
     }
   }
+  return runs_from;
+}
+
+void add_cores(nlohmann::json& report, const Meter& meter, Meter instruments, double seconds) {
+  double total = 0;
+  for (const auto& [role, used] : meter.roles) total += used;
+  report["cores_of_nodes"] = rounded(total / seconds);
+  for (const auto& [thread, used] : meter.threads) {
+    if (rounded(used / seconds) > 0) report["cores_by_thread"][thread] = rounded(used / seconds);
+  }
+  report["cores_of_instruments"] = {{"cameras", rounded(instruments.threads["bench cameras"] / seconds)},
+                                    {"monitors", rounded(instruments.threads["bench monitors"] / seconds)},
+                                    {"emulator", rounded(instruments.roles["emulator"] / seconds)}};
+}
+
+nlohmann::json play(const Options& options, const fs::path& folder) {
+  const drill::Drill drill =
+      drill::parse_drill(read_text_file(options.drill), options.drill, options.overrides);
+  const auto runs_from = kills_and_starts(drill);
   const drill::Staging staging(drill, drill::Addresses(getpid() % drill::Addresses::kBlocks));
   const fs::path file = folder / "show.toml";
   std::ofstream(file) << with_rtp(options, staging.show_text(staging.opening()));
@@ -252,15 +270,7 @@ nlohmann::json play(const Options& options, const fs::path& folder) {
       judge(monitors, drill::AsAcked(*show, drill::Terms::of(drill, span), record), show->rate, span);
   report["takes"] = {{"pressed", record.switches.size()},
                      {"acked", std::ranges::count(record.switches, Result::kAck, &drill::Switch::result)}};
-  double total = 0;
-  for (const auto& [role, used] : meter.roles) total += used;
-  report["cores_of_nodes"] = rounded(total / seconds);
-  for (const auto& [thread, used] : meter.threads) {
-    if (rounded(used / seconds) > 0) report["cores_by_thread"][thread] = rounded(used / seconds);
-  }
-  report["cores_of_instruments"] = {{"cameras", rounded(instruments.threads["bench cameras"] / seconds)},
-                                    {"monitors", rounded(instruments.threads["bench monitors"] / seconds)},
-                                    {"emulator", rounded(instruments.roles["emulator"] / seconds)}};
+  add_cores(report, meter, instruments, seconds);
   const EmulatorReport links = emulator->report();
   report["emulator"] = {{"dropped", links.emulator_dropped}, {"late_max_ms", rounded(to_ms(links.late_max))}};
   return report;
