@@ -91,12 +91,6 @@ struct RouterPlan {
   std::vector<Need> needs;
   WorkerPlacement workers;             ///< Of the outputs made here.
   std::vector<Subscription> backlogs;  ///< That takes are waiting for.
-
-  Duration least_slack() const {
-    Duration least = kMaxDelay;
-    for (const Need& need : needs) least = std::min(least, need.frames.delay - need.usual_arrival);
-    return least;
-  }
 };
 
 /// As in CutList.

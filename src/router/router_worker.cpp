@@ -1,6 +1,5 @@
 #include "router/router_worker.h"
 
-#include "schedule/timing.h"
 #include "show/placement.h"
 
 namespace framelock {
@@ -13,7 +12,6 @@ constexpr Duration kLongLag = 5ms;
 constexpr Duration kHarmlessWait = 12ms;
 /// A gateway sends a frame within a period, at the lowest rate.
 constexpr Duration kLongestSending = 45ms;
-constexpr Duration kHurriedHoldoff = 250us;
 
 }  // namespace
 
@@ -26,16 +24,6 @@ RouterWorker::RouterWorker(Node& node, int index, WorkerCommons& commons, Router
       return kit_.timebase.show(last_read_) + kLongLag;
     return when_to_fetch(*plan_, shared_.receipts, need, frame);
   };
-}
-
-Duration RouterWorker::holdoff_for(const RouterPlan& plan) const {
-  const Duration usual = MediaWorker::longest_holdoff();
-  if (plan.needs.empty()) return usual;
-  // A frame's packets wait once at the neighbour that they come to, and once here.
-  const Duration slack = plan.least_slack();
-  if (slack < 2 * usual + FrameTimeline::kRouterHandling) return kHurriedHoldoff;
-  // A warm cut has only the lead, in which a wake, a fetch and its answer may each wait.
-  return std::clamp(FrameTimeline::spare_for_reading(kit_.rate, slack), usual, schedule::kLeastLead / 5);
 }
 
 void RouterWorker::on_relock() {
@@ -61,6 +49,7 @@ void RouterWorker::refresh(MonoTime now) {
     outputs_.follow(*ticks_);
   }
   const ShowTime time = kit_.timebase.show(now);
+  holdoff_.set_time(time);
   if (time < window_ends_) return;
   const FrameWindow window = FrameWindow::around(kit_.rate, time, plan_->hold + kLateWatch);
   window_ends_ = std::min(kit_.rate.capture(window.first) + plan_->hold + kLateWatch,
@@ -89,7 +78,7 @@ void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
     kit_.observer->on_show(plan_->show);
   }
   window_ends_ = {};
-  holdoff_ = holdoff_for(*plan_);
+  holdoff_.follow(plan_->needs);
   gatherer_.follow(*plan_->show, plan_->backlogs);
   repair_.follow(plan_->needs);
   // A cut makes receipts worthless, and a new receiver has given none.
@@ -147,7 +136,8 @@ void RouterWorker::note_times(ShowTime now, const PacketRun& run, bool is_pushed
   if (is_pushed) {
     // Whatever it took longer than this router's own packets, it may have spent waiting for the neighbour's
     // turn.
-    slot.reached_hub = std::max(slot.reached_hub, now - std::clamp(transit - slot.transit, 0ns, holdoff_));
+    slot.reached_hub =
+        std::max(slot.reached_hub, now - std::clamp(transit - slot.transit, 0ns, holdoff_.longest()));
     return;
   }
   if (run.path != kLan) slot.transit = std::max(slot.transit, transit);

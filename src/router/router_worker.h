@@ -5,6 +5,7 @@
 #include "router/frame_repair.h"
 #include "router/output_sender.h"
 #include "router/relay.h"
+#include "router/worker_holdoff.h"
 
 namespace framelock {
 
@@ -19,7 +20,7 @@ class RouterWorker final : public MediaWorker {
   /// It has set a limit for an output. Any thread may call it.
   void allow(Id receiver, const Allowance& allowance);
 
-  Duration longest_holdoff() const override { return holdoff_; }
+  Duration longest_holdoff() const override { return holdoff_.longest(); }
 
  private:
   void refresh(MonoTime now) override;
@@ -29,7 +30,6 @@ class RouterWorker final : public MediaWorker {
   MonoTime on_poll(MonoTime now) override;
 
   void follow(std::shared_ptr<const RouterPlan> plan);
-  Duration holdoff_for(const RouterPlan& plan) const;
   MonoTime gather_backlogs(ShowTime now);
   void measure_lag(MonoTime now);
   bool only_stands_by(const Need& need) const;
@@ -43,7 +43,7 @@ class RouterWorker final : public MediaWorker {
   std::shared_ptr<const Ticks> ticks_;
   std::shared_ptr<const RouterPlan> plan_;
   std::shared_ptr<const std::vector<Push>> pushes_;
-  Duration holdoff_ = MediaWorker::longest_holdoff();
+  WorkerHoldoff holdoff_{kit_.rate};
   bool is_hub_whole_ = true;
   FrameWindow window_;
   ShowTime window_ends_;  ///< It stays the same until then.

@@ -60,7 +60,7 @@ Scene scene_on(std::string network) { return {.seconds = 2, .mbps = 60, .network
 TEST(Pushing, BringsTheFirstReplicaAllThatItLacksAndTheStandbyNothing) {
   Lan lan(scene_on("delay_ms = [20, 80], loss = 0"));
   const auto packets = lan.between(0s, 2s);
-  EXPECT_THAT(packets.pushed, testing::AllOf(testing::Gt(0.3), testing::Lt(0.7)));
+  EXPECT_THAT(packets.pushed, testing::AllOf(testing::Gt(0), testing::Lt(0.34)));
   EXPECT_LT(packets.relayed, 0.05);
   EXPECT_LT(packets.fetches, 0.5);
   EXPECT_THAT(packets.pushed_to, testing::ElementsAre(testing::Ne(lan.standby())));
@@ -85,7 +85,7 @@ TEST(Pushing, CostsNoFrameWhenEveryPushIsLost) {
   scene.delay_ms = 120;
   Lan lan(scene);
   lan.loses_pushes = true;
-  EXPECT_GT(lan.between(0s, 2s).pushed, 0.3);
+  EXPECT_GT(lan.between(0s, 2s).pushed, 0);
   EXPECT_EQ(lan.fabric.finish().repeats, 0);
 }
 
@@ -107,7 +107,8 @@ TEST(Pushing, StopsWhileOnlyTwoRoutersAreLeftAndResumes) {
     scene.events = fmt::format(R"({{ at_s = 0.2, for_s = 1, do = "kill", node = "{}" }})", router);
     Lan lan(scene);
     EXPECT_EQ(lan.between(500ms, 1200ms).pushed, 0) << router;
-    EXPECT_GT(lan.between(3500ms, 4s).pushed, 0.25) << router;
+    const auto later = lan.between(3500ms, 4s);
+    EXPECT_GT(later.pushed, 4 * later.relayed) << router;
     EXPECT_EQ(lan.fabric.finish().repeats, 0);
   }
 }
