@@ -109,10 +109,25 @@ void FrameRepair::set_lag(Duration lag) {
 }
 
 void FrameRepair::note_gain(Id flow, const FrameSlot& slot) {
-  const bool is_whole = slot.assembly->grain() != nullptr;
-  if (!is_whole && !(awaits_symbols_ && slot.assembly->has_enough())) return;
+  if (slot.assembly->grain()) return note_news(flow);
+  if (!awaits_symbols_ || !slot.assembly->has_enough()) return;
   for (Trigger& trigger : triggers_) {
-    if (trigger.flow == flow && (is_whole || trigger.awaits_symbols)) next_look_ = trigger.look = {};
+    if (trigger.flow == flow && trigger.awaits_symbols) next_look_ = trigger.look = {};
+  }
+}
+
+void FrameRepair::note_slices(ShowTime now, Id flow, FrameNumber frame) {
+  for (std::size_t at = 0; at < triggers_.size(); ++at) {
+    if (triggers_[at].flow != flow) continue;
+    Progress& progress = watches_[at].progress_at(frame);
+    if (progress.frame < frame) progress = {frame};
+    if (progress.frame == frame) progress.last_slice = now;
+  }
+}
+
+void FrameRepair::note_news(Id flow) {
+  for (Trigger& trigger : triggers_) {
+    if (trigger.flow == flow) next_look_ = trigger.look = {};
   }
 }
 
@@ -149,7 +164,7 @@ void FrameRepair::look_at(ShowTime now, Watch& watch, Trigger& trigger) {
     Look again = kNoLook;
     bool is_on_its_way = false;
     if (workers_ == 1 || worker_for_frame(need.placed_as, frame, workers_) == worker_) {
-      Progress& progress = (*watch.progress)[static_cast<std::size_t>(frame) & (watch.progress->size() - 1)];
+      Progress& progress = watch.progress_at(frame);
       if (progress.frame != frame) progress = {frame};
       if (!progress.done) {
         const FrameTimeline timeline(rate_, frame, need.frames.delay);
@@ -227,6 +242,9 @@ FrameRepair::Look FrameRepair::repair(ShowTime now, Watch& watch, Trigger& trigg
   // What it lacks may be in its own socket. And an answer would wait there, as would the fetch at a neighbour
   // that is as busy: a frame that has no time for both is shed whole, which is what lets the others through.
   if (lag_ > 0ns && (now - lag_ < turn || now + 2 * lag_ > timeline.last_fetch())) return {now + kLagCheck};
+  // Until its slices are named it cannot say what it has, and each neighbour would send all that it holds.
+  if (const ShowTime quiet = progress.last_slice + period_ / 3; slot == nullptr && now < quiet)
+    return {quiet};
   return {ask(now, need, merger_.nack(flow, frame), progress)};
 }
 

@@ -32,6 +32,10 @@ class FrameRepair {
   void set_window(FrameWindow window);
   /// The slot has just gained symbols.
   void note_gain(Id flow, const FrameSlot& slot);
+  /// Slices have come, which wait for their frame to be named.
+  void note_slices(ShowTime now, Id flow, FrameNumber frame);
+  /// Has the flow's frames looked at in this turn.
+  void note_news(Id flow);
   /// How long the packets that the thread is reading now have waited for it, beyond what is usual.
   void set_lag(Duration lag);
   /// Looks only at the needs that have news, or whose time has come. The effects last until the next poll.
@@ -48,6 +52,7 @@ class FrameRepair {
     bool was_put_off = false;     ///< By a standby.
     int fetches = 0;
     int fetches_since_overtaken = 0;
+    ShowTime last_slice;
     ShowTime last_fetch;
     ShowTime next_fetch;
     ShowTime next_resend;
@@ -73,6 +78,11 @@ class FrameRepair {
     std::shared_ptr<ProgressRing> progress;
     FrameNumber first_open = 0;  ///< The first frame that it is not done with.
     bool stands_by = false;      ///< The last frame that it might have fetched was put off.
+
+    /// It may still be that of another frame.
+    Progress& progress_at(FrameNumber frame) const {
+      return (*progress)[static_cast<std::size_t>(frame) & (progress->size() - 1)];
+    }
   };
   /// What calls for a look at a watch. These lie apart from the watches, since all of them are read often.
   struct Trigger {

@@ -51,14 +51,15 @@ bool is_wanted(const Push& push, const PacketRun& run) {
 
 }  // namespace
 
-void Relay::push(std::span<const Push> pushes, const PacketRun& run, PacketSet gained) {
+void Relay::push(std::span<const Push> pushes, const PacketRun& run, PacketSet gained, bool names_slices) {
   const Id flow = run.header.flow;
   auto push = std::ranges::lower_bound(pushes, flow, {}, [](const Push& each) { return each.order.flow; });
   // A replica orders a source once for each output that shows it.
   for (Id served{}; push != pushes.end() && push->order.flow == flow; ++push) {
     if (push->lane.peer == served || !is_wanted(*push, run)) continue;
     served = push->lane.peer;
-    push_to(push->lane.for_frame(push->placed_as, run.header.frame()), run, data_among(run, gained));
+    push_to(push->lane.for_frame(push->placed_as, run.header.frame()), run,
+            data_among(run, gained) | (names_slices ? std::bit_floor(gained) : 0));
   }
 }
 

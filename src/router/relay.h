@@ -13,8 +13,9 @@ class Relay {
   Relay(WorkerKit& kit, Merger& merger) : kit_(kit), merger_(merger), sender_(kit), outbox_(kit) {}
 
   /// Passes on, untouched, the data among the packets that it has just `gained` from a venue. Short runs wait
-  /// for the next poll, and share batches.
-  void push(std::span<const Push> pushes, const PacketRun& run, PacketSet gained);
+  /// for the next poll, and share batches. If the run `names_slices`, as the first to give their frame's
+  /// size, one packet goes even if it is parity.
+  void push(std::span<const Push> pushes, const PacketRun& run, PacketSet gained, bool names_slices);
   /// Asks the hub's other routers for what these frames lack.
   void fetch(ShowTime now, const Show& show, const std::vector<Nack>& wanted);
   /// Sends what it holds of the frame that a neighbour's fetch names, and for a moment whatever more comes.

@@ -109,11 +109,15 @@ void RouterWorker::on_run(MonoTime now, const PacketRun& run) {
     return kit_.counters.add(Count::kForged, run.size);
 
   const auto [slot, gained] = shares_.take(now, run, window_, flow->site);
+  const bool is_first = slot != nullptr && slot->reached_hub == ShowTime{};
+  const bool names_slices = is_first && header.scan != 0;
   // Behind, it would push what has been made up for already. On a crowded LAN, replicas choose what to fetch.
   if (gained != 0 && run.path != kLan && !is_relayed && lag_ <= kLongLag && !shared_.is_lan_crowded)
-    relay_.push(*pushes_, run, gained);
+    relay_.push(*pushes_, run, gained, names_slices);
+  if (slot == nullptr && gained != 0) repair_.note_slices(kit_.timebase.show(now), flow->id, header.frame());
   if (slot == nullptr) return note_if_too_late(now, run);
-  if (slot->reached_hub == ShowTime{}) {
+  if (names_slices) repair_.note_news(flow->id);
+  if (is_first) {
     shared_.frames.begin(flow->id, slot->frame);
     slot->first_sent_us = header.sent_us;
   }

@@ -80,6 +80,17 @@ TEST(Pushing, PassesOnOneCopyOfDataThatCameByTwoPathsAndNoneThatTheReplicaGetsIt
   EXPECT_LT(packets.fetches, 0.5);
 }
 
+TEST(Pushing, LeavesLittleToFetchAtTheEndOfAFrameThatCameInSlices) {
+  Scene scene = scene_on("paths = 2, delay_ms = [30, 35], loss = 0");
+  scene.seconds = 1;
+  scene.mbps = 150;
+  scene.video = ", scan = true";
+  scene.delay_ms = 68;
+  Lan lan(scene);
+  EXPECT_LT(lan.between(0s, 1s).relayed, 0.5);
+  EXPECT_EQ(lan.fabric.finish().repeats, 0);
+}
+
 TEST(Pushing, CostsNoFrameWhenEveryPushIsLost) {
   Scene scene = scene_on("delay_ms = [20, 80], loss = 0.01");
   scene.delay_ms = 120;
