@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <net/if.h>
 
-#include <sys/epoll.h>
 #include "io/cores.h"
 #include "io/quiet_socket.h"
 #include "show/address_kind.h"
@@ -27,7 +26,6 @@ SocketPort::SocketPort(const NodeConfig& config, int thread, const Platform& clo
       urgency_(config.role == Role::kReceiver && thread != kControlThread ? Urgency::kPlayout
                                                                           : Urgency::kRouting),
       clock_(clock),
-      quiet_epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll")),
       loop_(clock) {
   for (const Endpoint& endpoint : config.paths) {
     PathSocket& path = paths_.emplace_back();
@@ -81,10 +79,7 @@ void SocketPort::start(Node& node, std::function<void(std::exception_ptr)> on_fa
 void SocketPort::open(PathSocket& path) const {
   path.quiet.reset();
   path.socket.emplace(path.bind, path.options);
-  if (thread_index_ != kControlThread) return;
-  path.quiet = open_quiet_socket(*path.socket, path.bind, path.options);
-  epoll_event event{.events = EPOLLIN, .data = {.u32 = static_cast<std::uint32_t>(&path - paths_.data())}};
-  checked(epoll_ctl(quiet_epoll_.get(), EPOLL_CTL_ADD, path.quiet->fd(), &event), "epoll");
+  if (thread_index_ == kControlThread) path.quiet = open_quiet_socket(*path.socket, path.bind, path.options);
 }
 
 void SocketPort::watch(Path path) {
@@ -116,15 +111,11 @@ void SocketPort::drain(Path path, const UdpSocket& socket) {
 /// They come first in a turn, so that nothing is judged by a link whose probes have yet to be read.
 void SocketPort::read_quiet_packets() {
   if (thread_index_ != kControlThread || std::exchange(has_read_quiet_packets_, true)) return;
-  std::array<epoll_event, kMaxPaths + 1> events;
-  const int ready = epoll_wait(quiet_epoll_.get(), events.data(), events.size(), 0);
-  for (const epoll_event& event : std::span(events).first(std::max(ready, 0))) {
-    const auto path = static_cast<Path>(event.data.u32);
-    if (const auto& quiet = paths_[path].quiet) drain(path, *quiet);
-  }
-  // A drill's layer keeps them itself. Its reads from the kernel are charged to the node.
   for (Path number = 0; const PathSocket& path : paths_) {
-    if (path.options.layer && path.socket) drain(number, *path.socket);
+    if (path.quiet) drain(number, *path.quiet);
+    // A drill's layer keeps them itself. The empty socket is read all the same, so that the drill pays for
+    // that.
+    if (path.quiet && path.options.layer) drain(number, *path.socket);
     ++number;
   }
 }

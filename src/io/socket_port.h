@@ -76,7 +76,6 @@ class SocketPort final : public Port {
   mutable std::mutex sockets_mutex_;  ///< Held to replace a socket, or to read one from another thread.
   std::uint64_t drops_of_closed_sockets_ = 0;
   MonoTime interfaces_due_ = kNever;
-  Descriptor quiet_epoll_;  ///< Of the quiet sockets. Nobody waits on it.
   ReceiveSpace space_;
 
   InterruptModerator moderator_;
