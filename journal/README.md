@@ -135,6 +135,7 @@ The last column names what a later entry has replaced.
 | [slow-wake-ups](slow-wake-ups.md) | Who gets the cores when every wake-up costs a millisecond, and a watch that causes stalls. | |
 | [one-way-to-wake](one-way-to-wake.md) | One rule of interrupt moderation in place of three special cases, and what that costs. | |
 | [fewer-turns](fewer-turns.md) | What fewer and cheaper turns gained, and why a burst's answers come late on a full machine. | |
+| [control-threads](control-threads.md) | Quiet packets, polling only what has news, half the workers, and why control is not at a third. | |
 | [burst](burst.md) | A burst on a full machine: a core for the disk, slow cuts under strain, and fewer fetches. | |
 | [passes-over-bytes](passes-over-bytes.md) | Why Kestrel repeated frames without AVX-512: the cipher, backlogs, lone workers and the emulator. | |
 | [goal](goal.md) | Why a burst and a router's death repeated frames: backlogs, the lead's margin, and strain. | |
