@@ -79,10 +79,10 @@ void Subscriber::ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_ve
       next_ = std::min(next_, asked.next);
     }
   };
-  for (auto& [venue, subscriptions] : by_venue) {
-    tidy(subscriptions);
-    for (const Id gateway : node_.show().sites.at(venue).gateways)
-      std::ranges::copy(subscriptions, std::back_inserter(asked_[gateway].gathered));
+  for (auto& entry : by_venue) {
+    tidy(entry.second);
+    for (const Id gateway : node_.show().sites.at(entry.first).gateways)
+      std::ranges::copy(entry.second, std::back_inserter(asked_[gateway].gathered));
   }
   for (auto& [gateway, asked] : asked_) {
     replace(gateway, asked, asked.gathered);
