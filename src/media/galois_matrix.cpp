@@ -67,7 +67,8 @@ template <std::size_t kRows>
 #pragma GCC unroll 8
     for (std::size_t row = 0; row < kRows; ++row) {
       for (std::size_t line = 0; line < 2; ++line) {
-        _mm512_mask_storeu_epi8(operands.results[first_row + row] + places[line], masks[line], sums[row][line]);
+        _mm512_mask_storeu_epi8(operands.results[first_row + row] + places[line], masks[line],
+                                sums[row][line]);
         __builtin_prefetch(next.results[first_row + row] + places[line], 0, 2);
       }
     }
@@ -94,7 +95,8 @@ GaloisMatrix::GaloisMatrix(Bytes coefficients, std::size_t columns, Engine engin
   if (engine_ == Engine::kGfni) {
     std::fill_n(tables_.begin(), rows_ * kGfniRowWords, 0);
     for (std::size_t row = 0; row < rows_; ++row)
-      std::ranges::transform(coefficients.subspan(row * columns, columns), &tables_[row * kGfniRowWords], bit_matrix_of);
+      std::ranges::transform(coefficients.subspan(row * columns, columns), &tables_[row * kGfniRowWords],
+                             bit_matrix_of);
   } else {
     ec_init_tables(static_cast<int>(columns_), static_cast<int>(rows_),
                    const_cast<std::uint8_t*>(coefficients.data()),
@@ -110,7 +112,8 @@ void GaloisMatrix::multiply(const Operands& operands, std::size_t symbol_bytes, 
     }
     return;
   }
-  for (std::size_t column = 0; column < columns_; ++column) prefetch({operands.sources[column], symbol_bytes});
+  for (std::size_t column = 0; column < columns_; ++column)
+    prefetch({operands.sources[column], symbol_bytes});
   ec_encode_data(static_cast<int>(symbol_bytes), static_cast<int>(columns_), static_cast<int>(rows_),
                  reinterpret_cast<std::uint8_t*>(const_cast<std::uint64_t*>(tables_.data())),
                  const_cast<std::uint8_t**>(operands.sources.data()),
