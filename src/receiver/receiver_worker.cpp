@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "link/beat.h"
 #include "media/keepalive.h"
 #include "media/sound_bundle.h"
@@ -24,16 +26,23 @@ constexpr Duration kWaitBeforeSlate = 500ms;
 ReceiverWorker::ReceiverWorker(Node& node, int index, WorkerCommons& commons, ReceiverShared& shared)
     : MediaWorker(node, index, commons), shared_(shared), merger_(kit_, shared.leases) {}
 
+/// A frame may come at the last moment, and must have been read by its playout.
+Duration ReceiverWorker::longest_holdoff() const {
+  return std::min(MediaWorker::longest_holdoff(), shortest_window_ / 2);
+}
+
 void ReceiverWorker::refresh(MonoTime now) {
-  const auto plan = shared_.plan.get();
-  if (ShowPtr show = plan->show; show != show_) {
+  if (!shared_.plan.is_newest(plan_)) plan_ = shared_.plan.get();
+  if (plan_->show != show_) {
+    ShowPtr show = plan_->show;
     auto old = std::exchange(feeds_, {});
     in_order_.clear();
+    shortest_window_ = kMaxDelay;
     for (const auto& [id, output] : show->outputs) {
       const Delivery* delivery = output.delivery_to(kit_.self);
-      if (delivery == nullptr || plan->workers.at(id) != kit_.index) continue;
+      if (delivery == nullptr || plan_->workers.at(id) != kit_.index) continue;
       for (const Id flow : output.flows()) {
-        Feed& feed = feeds_[flow] = std::move(old[flow]);
+        Feed& feed = *(feeds_[flow] = old[flow] ? std::move(old[flow]) : std::make_unique<Feed>());
         in_order_.emplace_back(feed);
         feed.id = flow;
         feed.flow = show->output_flows.at(flow);
@@ -41,12 +50,17 @@ void ReceiverWorker::refresh(MonoTime now) {
         feed.production = &show->productions.at(output.production);
         if (feed.next == 0) feed.window = WindowGlide(delivery->window);
         feed.window.head_for(delivery->window, show->rate, feed.next,
-                             plan->windows_from.at(output.production));
+                             plan_->windows_from.at(output.production));
         feed.standby = standby_of(*show, output, kit_.site);
+        feed.is_standby_far = show->nodes.at(feed.standby).site != kit_.site;
+        std::ranges::transform(output.replicas, feed.ways.begin(), [&](Id replica) {
+          return show->usual_delay(show->nodes.at(replica).site, kit_.site);
+        });
         if (!feed.receipts) feed.receipts.emplace(kit_.rate, kit_.host.random());
         feed.settings.on_show(show, flow);
         feed.last_packets.reset();
         pair_up(*show, feed);
+        shortest_window_ = std::min(shortest_window_, delivery->window);
         longest_wait_ = std::max(longest_wait_, feed.production->longest_delay() + delivery->window);
       }
     }
@@ -55,6 +69,11 @@ void ReceiverWorker::refresh(MonoTime now) {
     next_due_ = {};
   }
   window_ = FrameWindow::around(show_->rate, kit_.timebase.show(now), longest_wait_ + 100ms);
+}
+
+ReceiverWorker::Feed* ReceiverWorker::find_feed(Id flow) const {
+  const auto found = feeds_.find(flow);
+  return found != feeds_.end() ? found->second.get() : nullptr;
 }
 
 void ReceiverWorker::pair_up(const Show& show, Feed& feed) {
@@ -75,7 +94,8 @@ void ReceiverWorker::on_relock() {
   // After a small step back it waits, to keep its frames in order. A long wait would be worse than a jump.
   constexpr Duration kLongestWait = 2s;
   const ShowTime last_poll = kit_.timebase.show(last_poll_);
-  for (auto& [id, feed] : feeds_) {
+  for (Feed& feed : in_order_) {
+    feed.settled_until = 0;
     // The numbers that a step forward passes over took no time, so they are not frames that were skipped.
     if (feed.next != 0)
       feed.next =
@@ -92,7 +112,7 @@ void ReceiverWorker::on_relock() {
 
 void ReceiverWorker::on_run(MonoTime now, const PacketRun& run) {
   const PacketHeader& header = run.header;
-  Feed* feed = lookup(feeds_, header.flow);
+  Feed* feed = find_feed(header.flow);
   if (feed != nullptr && feed->twin &&
       (header.kind == PacketKind::kTwinNote || header.kind == PacketKind::kWord)) {
     return run.for_each_packet([&](const Packet& packet) {
@@ -164,10 +184,11 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
         hand_on(time, feed);
         if (feed.twin) feed.twin->announce(time, feed.next);
       }
+      feed.receipts->forget_before(feed.next);
       next_due_ = std::min({next_due_, warning_time(feed), hand_on_time(feed)});
     }
     merger_.sweep(window_, [&](Id output, const FrameSlot& slot) {
-      const Feed* feed = lookup(feeds_, output);
+      const Feed* feed = find_feed(output);
       return feed == nullptr || slot.frame < feed->next;
     });
     next_asking_ = time;
@@ -176,9 +197,9 @@ MonoTime ReceiverWorker::on_poll(MonoTime now) {
   if (time >= next_asking_) {
     next_asking_ = ShowTime::max();
     for (auto& [id, feed] : feeds_) {
-      give_receipts(time, feed);
-      if (time >= feed.next_asking) feed.next_asking = ask_for_missing(time, feed);
-      next_asking_ = std::min(next_asking_, feed.next_asking);
+      if (feed->receipts->has_news()) give_receipts(time, *feed);
+      if (time >= feed->next_asking) feed->next_asking = ask_for_missing(time, *feed);
+      next_asking_ = std::min(next_asking_, feed->next_asking);
     }
   }
   return kit_.timebase.mono(std::min(next_due_, next_asking_));
@@ -199,21 +220,20 @@ LoadControl::Replicas ReceiverWorker::Feed::replicas() const {
 }
 
 void ReceiverWorker::give_receipts(ShowTime now, Feed& feed) {
-  feed.receipts->forget_before(feed.next);
-  const Id site = show_->nodes.at(feed.standby).site;
+  const Duration way = feed.ways[feed.output->replicas[0] == feed.standby ? 0 : 1];
   const auto whole = [&](FrameNumber frame) { return merger_.whole(*feed.output, feed.id, frame); };
   const auto is_worth_it = [&](const Grain& copy) {
     // Twins choose between two makings of a frame by both replicas' words.
     if (feed.twin && may_vary(copy.version)) return false;
-    return site != kit_.site || copy.symbols.size() > kSmallFrameSymbols;
+    return feed.is_standby_far || copy.symbols.size() > kSmallFrameSymbols;
   };
   for (const Receipt& receipt : feed.receipts->write(feed.id, whole, is_worth_it)) {
     const Duration left =
-        feed.production->timeline(kit_.rate, receipt.frame).standby_sends(site != kit_.site) - now;
+        feed.production->timeline(kit_.rate, receipt.frame).standby_sends(feed.is_standby_far) - now;
     if (left <= 0ns) continue;
     shared_.receipts.post({feed.standby, receipt});
     // Otherwise it can wait for the control thread's next beat, and go with others.
-    if (left < 2 * kBeat + show_->usual_delay(site, kit_.site)) kit_.host.port(kControlThread).wake();
+    if (left < 2 * kBeat + way) kit_.host.port(kControlThread).wake();
   }
 }
 
@@ -223,11 +243,16 @@ ShowTime ReceiverWorker::ask_for_missing(ShowTime now, Feed& feed) {
   if (load_.is_behind(now)) return now + NackTimer::kQuiet;
   const Duration spacing = load_.spacing(now, show_->rate.period());
   ShowTime wake = ShowTime::max();
-  for (FrameNumber frame = feed.next; frame <= window_.last; ++frame) {
+  const std::uint64_t revision = shared_.leases.revision();
+  if (std::exchange(feed.settled_by, revision) != revision) feed.settled_until = 0;
+  feed.settled_until = std::max(feed.settled_until, feed.next);
+  while (merger_.is_settled(*feed.output, feed.id, feed.settled_until)) ++feed.settled_until;
+  for (FrameNumber frame = feed.settled_until; frame <= window_.last; ++frame) {
     if (merger_.has_all(*feed.output, feed.id, frame, false)) continue;
     const FrameTimeline timeline = feed.production->timeline(show_->rate, frame);
-    for (const Id replica : feed.output->replicas) {
-      const Duration way = show_->usual_delay(show_->nodes.at(replica).site, kit_.site);
+    for (std::size_t place = 0; place < feed.ways.size(); ++place) {
+      const Id replica = feed.output->replicas[place];
+      const Duration way = feed.ways[place];
       const ShowTime time =
           feed.nacks.when(replica, frame, timeline, show_->rate.period(), way, now, spacing);
       if (time <= now && merger_.has_all(*feed.output, feed.id, frame, true)) break;

@@ -104,6 +104,8 @@ void Router::on_message(MonoTime now, const Message& message) {
   } else if (message.topic == Topic::kReceipts) {
     if (const auto receipts = decode<std::vector<Receipt>>(message.body); receipts && timebase().locked)
       shared_.receipts.hear(timebase().show(now), show(), self().id, message.from, *receipts);
+  } else if (message.topic == Topic::kPushOrders) {
+    push_orders_.on_message(now, message);
   } else if (message.topic == Topic::kSilentLeg) {
     on_silent_leg(now, message);
   } else if (message.topic == Topic::kAllowances) {
@@ -265,6 +267,8 @@ void Router::make_plan(MonoTime now, bool has_surveyed) {
 
   if (auto lost = out_of_reach(now); now >= next_asking_ || lost != subscriber_.out_of_reach())
     ask_venues(now, lost);
+  push_orders_.follow(now, plan, subscriber_.out_of_reach(),
+                      is_overloaded_ || lan_.is_crowded() || reporter_.is_port_full());
 
   const ShowTime soon = timebase().show(now) + longest_rest(show().rate);
   const auto is_pressing = [&](const Need& need) {
@@ -290,7 +294,7 @@ void Router::ask_venues(MonoTime now, const std::vector<Id>& out_of_reach) {
     if (!is_replica(show(), production, self().id)) continue;
     for (const Subscription& subscription :
          frames_kept_warm(show(), production, cut_list, production.first_due_from(show().rate, time),
-                          show().rate.frame_at(time + kAskAhead))) {
+                          show().rate.frame_at(time + kAskAhead), out_of_reach)) {
       if (const Flow* flow = lookup(show().flows, subscription.flow))
         subscriptions[flow->site].push_back(subscription);
     }
