@@ -52,16 +52,19 @@ These were seen only in profiles, as shares of the control threads' time:
 | wide eighth | 1.41 | 1.05 |
 | an eighth with 20 venues, at 230 switches a second | 1.76 | 1.47 |
 
-Press to cut is no worse. In three simulated runs of each build at 50 switches a second, the medians of cold and warm cuts were equal or up to 3 ms shorter.
+Press to cut has hardly moved. In three simulated runs of each build at 50 switches a second, the medians of cold and warm cuts were equal or up to 3 ms shorter.
+In three live bursts on four cores, in turn, the median was 4, 5 and 0 ms longer, of about 220.
 
 ## What only the whole of `ten-times` showed
 
-A fraction of a show hides what grows as its square. The first 5 s of the whole, profiled in the simulator, had two such costs. Both were mended, and that profile was not taken again.
+A fraction of a show hides what grows as its square. The first 5 s of the whole, profiled in the simulator, had two such costs.
 
 | | of all the time | now |
 | --- | --- | --- |
-| At each new seat or version, a router or receiver went through all 2,000 cameras for each output | 19% | once for each node that it places |
-| All 80 routers asked each other for as-run indexes at the same moments, and each answer made a router go through all 79 | 12% | routers with no log in common rest longer, and at random |
+| At each new seat or version, a router or receiver went through all 2,000 cameras for each output | 19% | 2%: once for each node that it places |
+| All 80 routers asked each other for as-run indexes at the same moments, and each answer made a router go through all 79 | 12% | 9%, nearly all during the start: routers with no log in common rest longer, and at random |
+
+The whole run then took three quarters of the time. An eighth of the show, with its burst and a router's death, passed live on four cores in three runs of three. But so did the base, so that says little of the whole.
 
 ## Quiet packets are back
 
@@ -76,6 +79,7 @@ so no link is judged by probes that have yet to be read. Control sockets lost GR
 | The program's code in huge pages | 1.07. Probably because each process then has its own copy. |
 | An epoll in place of a read of each quiet socket (`a0aa846f`) | 1.02, 1.06 |
 | That probes which share a throw stay together | An arriving probe sent any that was waiting for its beat, until that was stopped. |
+| That half the workers suit every show | Gateways' workers were then full in `long-haul`. |
 | A fixed tick for workers | Not built. Earlier trials gained nothing from it at Kestrel's rate, and a router's holdoff already follows its slack. |
 
 **A fault that the new timing found.** Three routers that stood still together gave up on each other, and so all left the next slot empty, and an exact take was refused. The test had passed by its phase, and now tries twenty.
