@@ -115,8 +115,9 @@ std::vector<AsRun> unpack_rows(Bytes bytes) {
 
 std::map<std::string, Buffer> waiting_records(std::span<const AsRun> rows) {
   std::map<std::string, Buffer> records;
-  for (std::size_t first = 0; first < rows.size(); first += kRowsOfASheet)
-    records[name_of(first)] = pack_rows(rows.subspan(first, std::min(kRowsOfASheet, rows.size() - first)));
+  for (std::size_t first = 0; first < rows.size(); first += kRowsOfAPiledSheet)
+    records[name_of(first)] =
+        pack_rows(rows.subspan(first, std::min(kRowsOfAPiledSheet, rows.size() - first)));
   return records;
 }
 
