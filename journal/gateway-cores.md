@@ -70,7 +70,7 @@ in 46 could not matter. But in that block a path's lanes take turns by twos, and
 It helps only cameras of 300 to 375 Mbit/s, and was not built.
 
 **What stayed** has no price. Rows that have a stretch of their paths to themselves leave in even, full batches, and each path carries the same packets in the same order.
-That is a copy for one router, at 28 sends for 48, and every whole copy of `duplicate`. None of the three drills gains by it, so it has no figure of its own.
+That is a copy for one router, at 28 sends for 48, and every whole copy of `duplicate`. It was not measured by itself.
 
 ## The trade of rows
 The router that sends a frame on held 4 of its 12 rows of data. Now rows trade places after the deal, so that all its 8 are data. Dealing the data to it first would have put its
@@ -78,16 +78,25 @@ two rows side by side on each path, which [costs 2.5 times the frames](every-byt
 symbol is still encrypted once.
 
 By itself it gained nothing: routers took 0.972, 0.948 and 1.002 cores before, and 0.968, 0.942 and 1.002 after. Replicas still fetched then, and each neighbour answered with as many rows as were lacking.
-It halves what holders that push must send. Its price is that the last data leaves 6 ms later, so a frame in a hurry trades nothing.
+Once holders pushed, routers took 0.838, 0.878 and 0.885 without it, and 0.801, 0.849 and 0.854 with it. Its price is that the last data leaves 6 ms later, so a frame in a hurry trades nothing.
 
 ## Where the limit lies
 | % of a worker's time, by `perf` | kernel | cipher | parity | fetching and heading packets | the emulator's layer | all else |
 | --- | --- | --- | --- | --- | --- | --- |
-| third | 40 | 17 | 10 | 9 | about 8 | about 16 |
+| third | 42 | 19 | 9 | 6 | about 8 | about 16 |
 | duplicate, before these changes | 62 | 8 | 3 | 2 | about 11 | about 14 |
 
 In the kernel, the largest item is the zeroing of each page that a packet is then copied into: 12% of the third, and 24% of duplicate. That is this kernel's `init_on_alloc`.
 
 ## The least delay
-At 78 ms, `quickest-paths` cut to 15 s had 9 repeats in one run before these changes, as its gateway learnt of the cut path. After them it had none in three runs, and 24 seeds of 24 passed in the simulator.
-Nothing was changed for it but the time that parity takes, so so few runs may be luck. A quicker pace than a third of a period would look better only because [the emulator's paths have no rate](deadline.md).
+`quickest-paths` at 78 ms, one build at a time, on the same busy machine. Figures are repeats in each run.
+
+| | cut to 15 s | whole |
+| --- | --- | --- |
+| before | 9 | 1, 1 |
+| these changes | 0, 0, 0 | |
+| and holders that push | | 0, 4, 0 |
+
+Stalls of the machine excused 14 more frames in the run with 4. In the simulator, 24 seeds of 24 pass a drill of 4 s, and the build before passed 4 of 4 at 13 s.
+The last packet reaches the hub by 72 ms, so about 4 ms are in hand, and any thread that is held up for longer costs a frame. Nothing at the gateway was changed for this but the time that parity takes.
+A quicker pace than a third of a period would look better only because [the emulator's paths have no rate](deadline.md).

@@ -71,7 +71,12 @@ The usual figures have three holders and no resend, as `code_risk` always has. A
 | and half of them previewed | 1.654 |
 | and the drill's faults | 1.680 |
 
-Live it took 1.686, with no repeat. So cameras on air meet 1.6, and the whole drill misses it by its previews. Played beside the build before, on cores that were too few for both, that one took 2.19 and had 501 repeats. This
+So cameras on air meet 1.6, and the whole drill misses it by its previews and faults. Three seeds of three pass there, as do ten single faults on nine seeds each, at a delay that only just allows thin copies.
+
+Live, on a busy machine, it took 1.68 to 1.69 and passed four runs of six. Two had a picture that left its router late, and one of those had a repeat. Neither was traced. In a run that passed, the only pictures
+that left within 7 ms of their time were the first of a router that had just come back.
+
+Played beside the build before, on cores that were too few for both, that one took 2.19 and had 501 repeats. This
 one had 256, and took 2.12, since a hub that seems full is sent no thin copies.
 
 ## Left
