@@ -132,6 +132,17 @@ TEST(Bytes, NoReplicaThatSendsACameraFirstHoldsAnyOfItsThinCopy) {
   EXPECT_EQ(batches[true], 0);
 }
 
+TEST(Bytes, RoutersAdviseTheSameDelayWhetherOrNotCopiesAreThin) {
+  const auto advice_at = [](double delay_ms) {
+    Scene scene = six_routers();
+    scene.delay_ms = delay_ms;
+    Fabric fabric(scene);
+    fabric.finish();
+    return std::ranges::max(fabric.values("a/r", "clean_delay_seconds", {{"window", "minute"}}));
+  };
+  EXPECT_NEAR(advice_at(230), advice_at(200), 0.002);
+}
+
 class ThinCopies : public testing::TestWithParam<std::string> {};
 
 INSTANTIATE_TEST_SUITE_P(
