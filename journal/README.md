@@ -11,13 +11,14 @@ The last column names what a later entry has replaced.
 | [one-copy-for-a-hub](one-copy-for-a-hub.md) | From 9.8 times the bytes to 2.2, and a collapse that no simulation showed. | Its 12 rows, by [tall-blocks](tall-blocks.md); using every path, by [deadline](deadline.md); both replicas fetching, by [standby](standby.md). |
 | [tall-blocks](tall-blocks.md) | Fewer bytes for large frames, and whole copies for small ones. | Its 24 rows, by [thin-parity](bug-thin-parity.md). |
 | [every-byte](every-byte.md) | Where a venue's bytes go, what was saved, and why twins stay above 2.6. | |
+| [thin-copies](thin-copies.md) | The fewest bytes that any code could take at the same risk, and less parity where two resends fit. | |
 | [small-frames](small-frames.md) | What a frame of one packet costs, and why a missing one must cost no more. | Its special cases, by [one-media-plane](one-media-plane.md) and [one-way-to-wake](one-way-to-wake.md). |
 | [one-media-plane](one-media-plane.md) | Five special cases for small frames, and the general rule behind each. | Which frames go as whole copies, by [tall-blocks](tall-blocks.md). |
 | [coded-or-duplicate](coded-or-duplicate.md) | Parity against whole copies under thirteen kinds of fault, and why `coded` is the default. | |
 | [deadline](deadline.md) | Dealing a frame over the paths that can make its deadline, and hurrying it. | |
 | [less-waiting](less-waiting.md) | The waits that were taken out of the least delay, paths that fail together, and the adviser. | |
 | [slices](slices.md) | Sending a camera's data as it comes, and coding the whole frame as before. | Its twins, by [twins-keep-apart](twins-keep-apart.md), and its 94 ms, by [last-packet-out](last-packet-out.md). |
-| [last-packet-out](last-packet-out.md) | 3 ms lost in the gateway, the window, and why slices cannot pass straight through. | |
+| [last-packet-out](last-packet-out.md) | 3 ms lost in the gateway, the window, 108 ms, and why slices cannot pass straight through. | |
 | [real-routes](real-routes.md) | Spikes and shared outages, the comparison with RIST, and advice that was not clean. | Its adviser, by [less-waiting](less-waiting.md). |
 | [standby](standby.md) | The second replica sends only what the receiver lacks: when it waits, and what that saves. | |
 | [false-congestion](false-congestion.md) | Queues that were not there, and resends that made a real one worse. | One of its signs, by [congestion-machine](congestion-machine.md). |
@@ -111,6 +112,8 @@ The last column names what a later entry has replaced.
 | [rtp-senders](rtp-senders.md) | Who holds a camera, and how an alarm finds the cause. | |
 | [interlace](interlace.md) | Why two fields cross as one picture, and how they are paired. | |
 | [rtp-pacing](rtp-pacing.md) | Keeping to ST 2110-21 when threads wake late, and what is too late to send. | |
+| [rtp-without-copies](rtp-without-copies.md) | Building a frame only if it is sent, sending from the frame, and what Kestrel costs with real RTP. | |
+| [receiver-looks](receiver-looks.md) | A receiver spent its time checking whole frames against their leases, and not in its maps. | |
 | [rtp-at-full-rate](rtp-at-full-rate.md) | Taking in 24 cameras with no loss. | |
 | [proxies](proxies.md) | What a small picture costs from each kind of source. | |
 | [sound](sound.md) | Levels that follow outside the schedule, a fade with no memory, and what small flows cost. | |
@@ -135,10 +138,14 @@ The last column names what a later entry has replaced.
 | [slow-wake-ups](slow-wake-ups.md) | Who gets the cores when every wake-up costs a millisecond, and a watch that causes stalls. | |
 | [one-way-to-wake](one-way-to-wake.md) | One rule of interrupt moderation in place of three special cases, and what that costs. | |
 | [fewer-turns](fewer-turns.md) | What fewer and cheaper turns gained, and why a burst's answers come late on a full machine. | |
+| [control-threads](control-threads.md) | Quiet packets, polling only what has news, half the workers, and why control is not at a third. | |
 | [burst](burst.md) | A burst on a full machine: a core for the disk, slow cuts under strain, and fewer fetches. | |
 | [passes-over-bytes](passes-over-bytes.md) | Why Kestrel repeated frames without AVX-512: the cipher, backlogs, lone workers and the emulator. | |
+| [runs-of-packets](runs-of-packets.md) | Work for each run and not each packet, a pool with no lock, and how near the floor that is. | |
+| [encrypt-once](encrypt-once.md) | Routers that pass bodies on unopened were built, and took more cores. Rings, gathering and splice. | |
 | [goal](goal.md) | Why a burst and a router's death repeated frames: backlogs, the lead's margin, and strain. | |
 | [roofline](roofline.md) | The least that a frame and Kestrel can cost, and what was tried on the gap. | |
+| [gateway-cores](gateway-cores.md) | A gateway's floor: GFNI, flat memory, and why neither stripes nor fuller batches were worth their risk. | |
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. | |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. | |

@@ -1,5 +1,6 @@
 #include "media/route.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <numeric>
 
@@ -58,6 +59,30 @@ void keep_apart(Route& route, Crossing& crossing, Duration time_left) {
 }
 
 }  // namespace
+
+std::uint8_t holder_bit(const Show& show, Id router) {
+  const NodeConfig* node = lookup(show.nodes, router);
+  if (node == nullptr) return 0;
+  const std::vector<Id>& routers = show.sites.at(node->site).routers;
+  return 1U << (std::ranges::find(routers, router) - routers.begin()) % 8;
+}
+
+std::uint8_t dealt_to(const Show& show, std::span<const Lane> lanes) {
+  if (std::ranges::adjacent_find(lanes, std::not_equal_to{}, &Lane::peer) == lanes.end()) return 0;
+  std::uint8_t routers = 0;
+  boost::container::small_vector<const NodeConfig*, 16> peers;
+  for (const Lane& lane : lanes) {
+    if (const NodeConfig* peer = lookup(show.nodes, lane.peer)) peers.push_back(peer);
+  }
+  // One packet may serve several hubs, and a router that is alone in its own says nothing of another's.
+  for (const NodeConfig* peer : peers) {
+    const auto is_neighbour = [&](const NodeConfig* other) {
+      return other != peer && other->site == peer->site;
+    };
+    if (std::ranges::any_of(peers, is_neighbour)) routers |= holder_bit(show, peer->id);
+  }
+  return routers;
+}
 
 Paths paths_of_twin(Part part, std::span<const Duration> usual_ways) {
   std::vector<Path> by_speed(usual_ways.size());
@@ -125,15 +150,20 @@ Crossing Route::narrow(Supply supply, Duration time_left) {
     if (!seen[lane.path]) ways.push_back(lane.way);
     seen.set(lane.path);
   }
-  Crossing crossing = plan_crossing(supply, {ways.data(), ways.size()}, time_left);
+  const std::span all_ways(ways.data(), ways.size());
+  Crossing crossing = plan_crossing(supply, all_ways, time_left);
+  counts_on_resends = counts_on_resends && leaves_time_for_two_resends(supply.rate(), all_ways, time_left);
+  resend_time = counts_on_resends ? time_for_two_resends(supply.rate(), all_ways) : 0ns;
+  // In a hurry the data must leave first, whoever gets it.
+  if (crossing.pacing < FrameTimeline::venue_pacing(supply.rate())) first_replica = {};
   if (own_paths.any() && std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); }) > 1)
     keep_apart(*this, crossing, time_left);
   std::erase_if(lanes, [&](const Lane& lane) { return !crossing.takes(lane.way); });
   return crossing;
 }
 
-std::vector<Id> Route::peers() const {
-  std::vector<Id> all;
+Peers Route::peers() const {
+  Peers all;
   for (const Lane& lane : lanes) {
     if (all.empty() || all.back() != lane.peer) all.push_back(lane.peer);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <boost/container/small_vector.hpp>
 
 #include "link/health.h"
 #include "show/crossing.h"
@@ -34,6 +35,11 @@ struct Lane {
   }
 };
 
+/// Stands for a router in a set of its hub's. Beyond eight they share bits, which may cost a fetch.
+std::uint8_t holder_bit(const Show& show, Id router);
+/// As in PacketHeader, for a symbol that goes down all these lanes.
+std::uint8_t dealt_to(const Show& show, std::span<const Lane> lanes);
+
 /// A node that is to get a share of a copy, and the state of the paths to it.
 struct PeerLink {
   const NodeConfig* peer = nullptr;
@@ -55,6 +61,7 @@ enum class Part : std::uint8_t { kAllRows, kEvenRows, kOddRows };
 /// packets, which a code of twice the size rides out.
 inline constexpr std::size_t kLeastHolders = 3;
 
+using Peers = boost::container::small_vector<Id, 6>;
 using Paths = std::bitset<kMaxPaths + 1>;
 
 /// At a short delay twins **keep apart**: each takes every other path, from the quickest. A path's failure
@@ -77,6 +84,11 @@ struct Route {
   bool is_bare = false;
   /// As in a Subscription. It is dealt the data.
   Id first_replica{};
+  /// That replica asks again for whatever the hub lacks, and is answered. So a frame that has the time, as
+  /// `narrow` judges, needs parity only for the failure of that replica itself.
+  bool counts_on_resends = false;
+  Duration resend_time{};  ///< What `narrow` has allowed for that.
+  Peers other_firsts;      ///< Of other outputs that air the frame, which may be left to ask alone.
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in
@@ -86,7 +98,7 @@ struct Route {
   /// Leaves out the lanes that are too slow for a frame that is due in `time_left`, and those of its twin.
   Crossing narrow(Supply supply, Duration time_left);
   /// In order, each once.
-  std::vector<Id> peers() const;
+  Peers peers() const;
   int paths() const;
 };
 

@@ -19,14 +19,21 @@ std::vector<Duration> ways_of(const std::vector<PathHealth>& paths) {
   return ways;
 }
 
+Path quickest_path_of(const LinkHealth& link) {
+  const auto rank = [](const PathHealth& path) { return std::pair(!path.up, path.delay); };
+  return static_cast<Path>(std::ranges::min_element(link.paths, {}, rank) - link.paths.begin());
+}
+
 void keep_if_any(std::vector<PathHealth>& paths, const auto& is_kept) {
   if (std::ranges::any_of(paths, is_kept)) std::erase_if(paths, std::not_fn(is_kept));
 }
 
-Id first_replica_of(const Show& show, const Output& output) {
+/// A standby that cannot reach the other waits for no receipt.
+Id first_replica_of(const Show& show, const Output& output, const std::vector<Id>& out_of_reach) {
   if (output.deliveries.empty()) return {};
   const Id standby = standby_of(show, output, show.nodes.at(output.deliveries.front().receiver).site);
-  return output.replicas[output.replicas[0] == standby ? 1 : 0];
+  const Id first = output.replicas[output.replicas[0] == standby ? 1 : 0];
+  return std::ranges::count(out_of_reach, first) > 0 ? standby : first;
 }
 
 }  // namespace
@@ -61,7 +68,8 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
 }
 
 std::vector<Subscription> frames_kept_warm(const Show& show, const Production& production,
-                                           const CutList& cut_list, FrameNumber oldest, FrameNumber horizon) {
+                                           const CutList& cut_list, FrameNumber oldest, FrameNumber horizon,
+                                           const std::vector<Id>& out_of_reach) {
   // A venue chooses paths and a pace that only just fit, so while the delay changes it is told the shorter.
   const Duration delay =
       std::min(production.delay_at(show.rate, oldest), production.delay_at(show.rate, horizon));
@@ -85,7 +93,7 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
         subscriptions.push_back(
             {standby.camera, standby.backlog, standby.first - 1, Priority::kBacklog, delay});
     }
-    const Id first_replica = config != nullptr ? first_replica_of(show, *config) : Id{};
+    const Id first_replica = config != nullptr ? first_replica_of(show, *config, out_of_reach) : Id{};
     for (Subscription& subscription : std::span(subscriptions).subspan(its_first))
       subscription.first_replica = first_replica;
   }
@@ -129,7 +137,8 @@ Need time_need(const Show& show, const Subscription& frames, Id output, const Li
           flow.intake + crossing.pacing + slowest + kMargin,
           2 * quickest + PathHealth::kOrdinaryJitter,
           static_cast<int>(usual_shape(show, flow).symbols),
-          placed_as(show, flow.id)};
+          placed_as(show, flow.id),
+          quickest_path_of(venue)};
 }
 
 const Cut* cut_at(const OutputCuts& output, FrameNumber frame) {

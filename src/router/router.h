@@ -9,6 +9,7 @@
 #include "router/lan_watch.h"
 #include "router/output_workers.h"
 #include "router/productions.h"
+#include "router/push_orders.h"
 #include "router/replica_counts.h"
 #include "router/router_load.h"
 #include "router/router_worker.h"
@@ -50,7 +51,8 @@ class Router final : public Node, private CameraOutlook {
   bool follow_schedule(MonoTime now);
   void survey(MonoTime now);
   std::vector<Route> lay_routes(MonoTime now, const Output& output);
-  void make_plan(MonoTime now);
+  /// Between surveys, an output whose cuts are the same keeps its needs.
+  void make_plan(MonoTime now, bool has_surveyed);
   void ask_venues(MonoTime now, const std::vector<Id>& out_of_reach);
   void plan_output(MonoTime now, const Output& output, const CutList& cut_list, RouterPlan& plan);
   bool is_fenced(MonoTime now, Id output, const NodeConfig& receiver);
@@ -71,6 +73,7 @@ class Router final : public Node, private CameraOutlook {
   ReceiverReporter reporter_{*this, workers_.arrived};
   PathMonitor monitor_{*this, workers_.sent};
   LanWatch lan_;
+  PushOrders push_orders_{*this, shared_};
   NatBindings bindings_;
   ReplicaCounts log_;
   std::map<Id, Hindsight> hindsights_;  ///< By venue.

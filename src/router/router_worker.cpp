@@ -1,6 +1,5 @@
 #include "router/router_worker.h"
 
-#include "schedule/timing.h"
 #include "show/placement.h"
 
 namespace framelock {
@@ -13,7 +12,6 @@ constexpr Duration kLongLag = 5ms;
 constexpr Duration kHarmlessWait = 12ms;
 /// A gateway sends a frame within a period, at the lowest rate.
 constexpr Duration kLongestSending = 45ms;
-constexpr Duration kHurriedHoldoff = 250us;
 
 }  // namespace
 
@@ -26,16 +24,6 @@ RouterWorker::RouterWorker(Node& node, int index, WorkerCommons& commons, Router
       return kit_.timebase.show(last_read_) + kLongLag;
     return when_to_fetch(*plan_, shared_.receipts, need, frame);
   };
-}
-
-Duration RouterWorker::holdoff_for(const RouterPlan& plan) const {
-  const Duration usual = MediaWorker::longest_holdoff();
-  if (plan.needs.empty()) return usual;
-  // A frame's packets wait once at the neighbour that they come to, and once here.
-  const Duration slack = plan.least_slack();
-  if (slack < 2 * usual + FrameTimeline::kRouterHandling) return kHurriedHoldoff;
-  // A warm cut has only the lead, in which a wake, a fetch and its answer may each wait.
-  return std::clamp(FrameTimeline::spare_for_reading(kit_.rate, slack), usual, schedule::kLeastLead / 5);
 }
 
 void RouterWorker::on_relock() {
@@ -54,12 +42,14 @@ void RouterWorker::allow(Id receiver, const Allowance& allowance) {
 }
 
 void RouterWorker::refresh(MonoTime now) {
+  if (!shared_.pushes.is_newest(pushes_)) pushes_ = shared_.pushes.get();
   if (!shared_.ticks.is_newest(ticks_)) {
     ticks_ = shared_.ticks.get();
     if (plan_ != ticks_->plan) follow(ticks_->plan);
     outputs_.follow(*ticks_);
   }
   const ShowTime time = kit_.timebase.show(now);
+  holdoff_.set_time(time);
   if (time < window_ends_) return;
   const FrameWindow window = FrameWindow::around(kit_.rate, time, plan_->hold + kLateWatch);
   window_ends_ = std::min(kit_.rate.capture(window.first) + plan_->hold + kLateWatch,
@@ -88,7 +78,7 @@ void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
     kit_.observer->on_show(plan_->show);
   }
   window_ends_ = {};
-  holdoff_ = holdoff_for(*plan_);
+  holdoff_.follow(plan_->needs);
   gatherer_.follow(*plan_->show, plan_->backlogs);
   repair_.follow(plan_->needs);
   // A cut makes receipts worthless, and a new receiver has given none.
@@ -118,27 +108,46 @@ void RouterWorker::on_run(MonoTime now, const PacketRun& run) {
   if (!is_relayed && !(header.kind == PacketKind::kSource && sender->sends(*flow)))
     return kit_.counters.add(Count::kForged, run.size);
 
-  FrameSlot* slot = shares_.take(now, run, window_, flow->site).slot;
+  const auto [slot, gained] = shares_.take(now, run, window_, flow->site);
+  const bool is_first = slot != nullptr && slot->reached_hub == ShowTime{};
+  const bool names_slices = is_first && header.scan != 0;
+  // Behind, it would push what has been made up for already. On a crowded LAN, replicas choose what to fetch.
+  if (gained != 0 && run.path != kLan && !is_relayed && lag_ <= kLongLag && !shared_.is_lan_crowded)
+    relay_.push(*pushes_, run, gained, names_slices);
+  if (slot == nullptr && gained != 0) repair_.note_slices(kit_.timebase.show(now), flow->id, header.frame());
   if (slot == nullptr) return note_if_too_late(now, run);
-  if (slot->reached_hub == ShowTime{}) {
+  if (names_slices) repair_.note_news(flow->id);
+  if (is_first) {
     shared_.frames.begin(flow->id, slot->frame);
     slot->first_sent_us = header.sent_us;
   }
-  ShowTime reached_hub = kit_.timebase.show(now);
-  const Duration transit =
-      std::max(0, static_cast<std::int32_t>(stamp_us(reached_hub) - header.sent_us)) * 1us;
-  if (is_relayed) {
-    reached_hub -= transit;
-  } else {
-    if (run.path != kLan) slot->transit = std::max(slot->transit, transit);
-    slot->reached_by[run.path] = reached_hub;
-    slot->transit_by[run.path] = transit;
-    slot->was_sent_again |=
-        static_cast<std::int32_t>(header.sent_us - slot->first_sent_us) * 1us > kLongestSending;
-  }
-  slot->reached_hub = std::max(slot->reached_hub, reached_hub);
+  const bool is_pushed = run.path == kLan && sender->site != kit_.site;
+  note_times(kit_.timebase.show(now), run, is_pushed, *slot);
+  if (!is_relayed && !is_pushed) relay_.note_gain(flow->id, slot->frame);
   repair_.note_gain(flow->id, *slot);
   if (slot->grain()) publish(flow->id, *slot);
+}
+
+void RouterWorker::note_times(ShowTime now, const PacketRun& run, bool is_pushed, FrameSlot& slot) const {
+  const PacketHeader& header = run.header;
+  const Duration transit = std::max(0, static_cast<std::int32_t>(stamp_us(now) - header.sent_us)) * 1us;
+  if (header.kind == PacketKind::kRelay) {
+    slot.reached_hub = std::max(slot.reached_hub, now - transit);
+    return;
+  }
+  slot.was_sent_again |=
+      static_cast<std::int32_t>(header.sent_us - slot.first_sent_us) * 1us > kLongestSending;
+  if (is_pushed) {
+    // Whatever it took longer than this router's own packets, it may have spent waiting for the neighbour's
+    // turn.
+    slot.reached_hub =
+        std::max(slot.reached_hub, now - std::clamp(transit - slot.transit, 0ns, holdoff_.longest()));
+    return;
+  }
+  if (run.path != kLan) slot.transit = std::max(slot.transit, transit);
+  slot.reached_by[run.path] = now;
+  slot.transit_by[run.path] = transit;
+  slot.reached_hub = std::max(slot.reached_hub, now);
 }
 
 /// The rest of a frame that has been let go shows that it was held up, and not lost.
