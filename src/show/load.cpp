@@ -110,6 +110,23 @@ void add_carried(const Show& show, std::map<Id, double>& mbps) {
   }
 }
 
+/// In the measure of `worker_mbps`.
+std::map<Id, double> loads_mbps(const Show& show, FastestCameras& fastest) {
+  std::map<Id, double> mbps;
+  for (const auto& [id, camera] : show.cameras) {
+    for (const Id gateway : show.sites.at(camera.venue).gateways) mbps[gateway] += camera.mbps;
+  }
+  add_carried(show, mbps);
+  for (const auto& [id, output] : show.outputs) {
+    const double copy_mbps = fastest.on_every_layer(output);
+    // A replica takes in program and preview, and sends a copy to each receiver.
+    const auto streams = static_cast<double>(2 + output.deliveries.size());
+    for (const Id replica : output.replicas) mbps[replica] += expansion(show) * streams * copy_mbps;
+    for (const Delivery& delivery : output.deliveries) mbps[delivery.receiver] += copy_mbps;
+  }
+  return mbps;
+}
+
 }  // namespace
 
 double camera_mbps(const Show& show, const Production& production) {
@@ -139,19 +156,8 @@ WorkerPlacement place_outputs(const Show& show, const NodeConfig& node, const Wo
 }
 
 std::map<Id, int> worker_ports(const Show& show, Sizing sizing) {
-  std::map<Id, double> mbps;
-  for (const auto& [id, camera] : show.cameras) {
-    for (const Id gateway : show.sites.at(camera.venue).gateways) mbps[gateway] += camera.mbps;
-  }
-  add_carried(show, mbps);
   FastestCameras fastest(show);
-  for (const auto& [id, output] : show.outputs) {
-    const double copy_mbps = fastest.on_every_layer(output);
-    // A replica takes in program and preview, and sends a copy to each receiver.
-    const auto streams = static_cast<double>(2 + output.deliveries.size());
-    for (const Id replica : output.replicas) mbps[replica] += expansion(show) * streams * copy_mbps;
-    for (const Delivery& delivery : output.deliveries) mbps[delivery.receiver] += copy_mbps;
-  }
+  std::map<Id, double> mbps = loads_mbps(show, fastest);
   std::map<Id, int> fewest;
   for (const auto& [id, node] : show.nodes) {
     double needed = mbps[id] / worker_mbps(node.role);
@@ -166,12 +172,27 @@ std::map<Id, int> worker_ports(const Show& show, Sizing sizing) {
   return workers;
 }
 
-/// Each further worker takes turns of its own for the same packets, so a node has one for each two ports.
+/// Each further worker takes turns of its own for the same packets, so a node has one for each two ports,
+/// unless that would leave them over half full (journal/world-saturday.md).
 std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
+  FastestCameras fastest(show);
+  std::map<Id, double> mbps = loads_mbps(show, fastest);
+  // Two such frames that fall on one worker can take all the time that a short delay has.
+  constexpr double kLargeFramesMbps = 1000;
+  const bool has_large_frames = std::ranges::any_of(
+      show.cameras, [](const auto& camera) { return camera.second.mbps >= kLargeFramesMbps; });
   std::map<Id, int> workers = worker_ports(show, sizing);
+  if (has_large_frames) return workers;
   const std::map<Id, int> most =
       sizing == Sizing::kHalfFull ? workers : worker_ports(show, Sizing::kHalfFull);
-  for (auto& [id, count] : workers) count = std::min(count, (most.at(id) + 1) / 2);
+  for (auto& [id, count] : workers) {
+    const NodeConfig& node = show.nodes.at(id);
+    // A camera that is not sent costs a worker little.
+    const double half_full = node.role == Role::kVenue
+                                 ? sent_mbps(show, show.sites.at(node.venue()), fastest) / kSentMbps
+                                 : mbps[id] / worker_mbps(node.role);
+    count = static_cast<int>(std::min<double>(count, std::ceil(std::max(most.at(id) / 2.0, half_full))));
+  }
   return workers;
 }
 
