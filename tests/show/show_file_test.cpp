@@ -97,8 +97,8 @@ TEST(ShowFile, WorkersFollowEachNodesLoad) {
   const std::string text =
       replaced(replaced(small_show(), "cameras = 4", "cameras = 24"), "outputs = 3", "outputs = 12");
   const ShowPtr show = parse_show(text);
-  EXPECT_EQ(node(parse_show(text + "[network]\nprotection = \"duplicate\"\n"), "london/r1").workers, 3);
-  for (const auto& [name, workers, ports] : {std::tuple{"v1", 1, 3},
+  EXPECT_EQ(node(parse_show(text + "[network]\nprotection = \"duplicate\"\n"), "london/r1").workers, 4);
+  for (const auto& [name, workers, ports] : {std::tuple{"v1", 2, 3},
                                              {"v2", 1, 2},
                                              {"london/r1", 2, 4},
                                              {"london/receiver", 2, 5},
@@ -118,10 +118,16 @@ TEST(ShowFile, NoRouterOfABusyHubIsLeftWithOneWorker) {
   }
 }
 
+TEST(ShowFile, EveryPortHasAWorkerInAShowOfLargeFrames) {
+  const ShowPtr show = parse_show(small_show() + "[video]\nmbps = 3000\n");
+  EXPECT_GT(node(show, "london/receiver").workers, 1);
+  for (const auto& [id, config] : show->nodes) EXPECT_EQ(config.spare_ports, 0) << config.name;
+}
+
 TEST(ShowFile, AVenueHasWorkersForWhatItSends) {
   const std::string text = replaced(small_show(), "cameras = 4", "cameras = 24");
   EXPECT_EQ(node(parse_show(text), "v1").workers, 1);
-  EXPECT_EQ(node(parse_show(text + "carry = \"all\""), "v1").workers, 2);
+  EXPECT_EQ(node(parse_show(text + "carry = \"all\""), "v1").workers, 3);
 }
 
 TEST(ShowFile, PortsThatLieCloseTogetherMeanShorterRunsAndNoRefusal) {
