@@ -165,7 +165,7 @@ Someone who wrote none of them read every hunk that takes a line out of `tests`,
 | `Desk.AsRun` | Weaker. On a healthy show it repeats a take after `unknown`, and most searches after a 503, for up to 60 s. A false doubt that passes would go unseen there. It has no fault |
 | `Repairing.ASmallFrameWithLittleSlack*` | The latest time to ask is the same. It may now ask sooner |
 | `LiveConsole.Home` | New, and eased from 95% of instants within 150 ms to 80% |
-| `LeastDelay.NoKeyAndNonce*` | New. Its scene was changed to have slices, and lost its operators and all but one camera |
+| `LeastDelay.NoKeyAndNonce*` | New. Its scene was changed to have slices, and lost its operators and all but one camera. The first scene is back, as a test beside it |
 | `ColdCuts.AreAsQuick*`, `SeatChange.*`, `LiveApply.AnEditOf*`, `Leases.StrainedRouters*`, `Pool.GivesNoPage*` | Stricter |
 | Stills on any output, counts of workers, `--edited-from`, `TwinSearch`'s note, `fuzz.machine`, mutants' texts | They follow the product, and are as strict |
 

@@ -62,13 +62,9 @@ TEST(LeastDelay, APathThatDamagesEveryPacketCostsNoFrame) {
   }
 }
 
-TEST(LeastDelay, NoKeyAndNonceCoverTwoPacketsThroughSlicesRepairsAndRestarts) {
-  Scene scene = scene_of(kDelaysMs, 94);
-  scene.mbps = 120;
-  scene.cameras = 1;
-  scene.video = ", scan = true";
+/// Returns how many packets were slices.
+int expect_no_nonce_twice(Scene scene) {
   scene.gateways = 2;
-  scene.operators = "per_minute = 0";
   scene.events = R"({ at_s = 0.5, for_s = 0.01, do = "kill", node = "v1/g1" },
                     { at_s = 1.5, for_s = 0.01, do = "kill", node = "a/r1" })";
   Fabric fabric(scene);
@@ -92,8 +88,21 @@ TEST(LeastDelay, NoKeyAndNonceCoverTwoPacketsThroughSlicesRepairsAndRestarts) {
   fabric.run_to(4s);
   EXPECT_EQ(reuses, 0);
   EXPECT_GE(hashes.size(), sessions + 2);
-  EXPECT_GT(slices, 0);
   EXPECT_THAT(kinds, testing::IsSupersetOf({PacketKind::kSource, PacketKind::kRelay, PacketKind::kOutput}));
+  return slices;
+}
+
+TEST(LeastDelay, NoKeyAndNonceCoverTwoPacketsThroughCutsRepairsAndRestarts) {
+  expect_no_nonce_twice(scene_of(kDelaysMs, 80));
+}
+
+TEST(LeastDelay, NoKeyAndNonceCoverTwoPacketsThroughSlicesRepairsAndRestarts) {
+  Scene scene = scene_of(kDelaysMs, 94);
+  scene.mbps = 120;
+  scene.cameras = 1;
+  scene.video = ", scan = true";
+  scene.operators = "per_minute = 0";
+  EXPECT_GT(expect_no_nonce_twice(scene), 0);
 }
 
 TEST(LeastDelay, APathThatIsTooSlowCarriesNoPictures) {
