@@ -155,3 +155,17 @@ No start needed an order. All 23 with a router dead were live within 3.8 s.
 | Each stayer undoes the claim in turn | Both starts have the leaver, which promises once |
 | The seat passes on to a third router first | The handover then names the newcomer's ticket, which nobody holds |
 | A newcomer's old disk asks again long afterwards, so that the first leaver's ticket counts | The stayer that saved the new claim has every earlier answer |
+
+## Again, on ea6da07d
+
+| run | result |
+| --- | --- |
+| seat 31 and standin 32: 31 power cuts, and 2,873 acknowledged commands | passed |
+| The four engineers: 517 applies, and 12 power cuts | passed |
+| An order from a router that lagged, where the other two return empty | The log was in doubt at every step |
+| Upgrades from each of the four earlier releases | passed |
+| 55 scripts of field reports, real networks, spares and moves | 54 passed |
+
+**The one that fails** has eight outputs of 100 Mbit/s behind a port of 2.5 Gbit/s with a queue of 20 ms, and stops all routers four times. The port drops 128 to 166 packets, at a cost of 0 to 3 marked repeats.
+The last release dropped none in three runs. We took the stops for the cause, and they cost nothing: in four timed runs, every drop came within 0.1 s of the show's going on air.
+It began by 87de5144, before the media plane changed. Our guess, not traced, is that cameras now arrive before the production starts, so its first frames all leave at once. It is not mended.
