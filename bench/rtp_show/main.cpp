@@ -46,8 +46,12 @@ void for_each_table(toml::table& parent, std::string_view key, const Visit& visi
 std::string with_rtp(const Options& options, const std::string& text) {
   const ShowPtr plain = parse_show(text);
   toml::table show = toml::parse(text);
-  int port = 10'000;
-  const auto next_address = [&] { return fmt::format("127.0.0.1:{}", port += 2); };
+  // Each has its own IP address, or all their senders would contend for one of the kernel's counters.
+  int streams = 0;
+  const auto next_address = [&] {
+    ++streams;
+    return fmt::format("127.0.{}.{}:{}", 1 + streams / 250, 1 + streams % 250, 10'000 + 2 * streams);
+  };
   for_each_table(show, "venue", [&](toml::table& venue) {
     toml::array cameras;
     for (const Id id : plain->sites.at(id_of(venue["name"].ref<std::string>())).cameras) {
@@ -130,13 +134,16 @@ bool may_show(const drill::AsAcked& acked, const Monitor& monitor, const Label& 
 
 nlohmann::json judge(const std::list<Monitor>& monitors, const drill::AsAcked& acked, Rate rate,
                      drill::Span span) {
-  std::map<std::string, int> frames{{"right", 0}, {"repeated", 0}, {"missing", 0}, {"wrong", 0}};
+  std::map<std::string, int> frames{
+      {"right", 0}, {"repeated", 0}, {"black", 0}, {"missing", 0}, {"wrong", 0}};
   std::vector<Duration> times;
   for (const Monitor& monitor : monitors) {
     for (FrameNumber frame = rate.frame_from(span.begin); frame < rate.frame_from(span.end); ++frame) {
       const Monitor::Seen* const seen = lookup(monitor.whole, rtp::timestamp_of(rate, frame));
       if (seen == nullptr) {
         ++frames["missing"];
+      } else if (seen->is_black && seen->is_repeat) {
+        ++frames["black"];
       } else if (seen->is_right && seen->is_repeat) {
         ++frames["repeated"];
       } else if (seen->is_right && seen->label.frame == frame && may_show(acked, monitor, seen->label)) {
@@ -144,6 +151,9 @@ nlohmann::json judge(const std::list<Monitor>& monitors, const drill::AsAcked& a
         times.push_back(seen->last_packet - rate.capture(frame));
       } else {
         ++frames["wrong"];
+        ++frames[!seen->is_right              ? "wrong_bytes"
+                 : seen->label.frame != frame ? "wrong_instant"
+                                              : "wrong_camera"];
       }
     }
   }
@@ -223,7 +233,8 @@ nlohmann::json play(const Options& options, const fs::path& folder) {
   for (const auto& [id, output] : show->outputs) {
     for (const Delivery& delivery : output.deliveries) {
       for (std::size_t layer = 0; layer < output.initial.size(); ++layer)
-        all_monitors.push_back(&monitors.emplace_back(id, layer, delivery.rtp.at(0).layers.at(layer)));
+        all_monitors.push_back(
+            &monitors.emplace_back(id, layer, delivery.rtp.at(0).layers.at(layer), show->rate));
     }
   }
   std::vector<std::jthread> watchers;

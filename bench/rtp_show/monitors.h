@@ -6,6 +6,8 @@
 #include "drill/faults/fault_layer.h"
 #include "io/priority.h"
 #include "io/udp.h"
+#include "rtp/black.h"
+#include "rtp/jpeg_xs_picture.h"
 #include "rtp_show/pictures.h"
 
 namespace framelock::bench {
@@ -17,11 +19,16 @@ class Monitor {
     Label label;
     bool is_repeat = false;
     bool is_right = true;  ///< Its bytes are those that its label calls for.
+    bool is_black = true;  ///< They are those that a receiver sends until it has had a picture.
     ShowTime last_packet;
   };
 
-  Monitor(Id of_output, std::size_t of_layer, const Address& address)
-      : output(of_output), layer(of_layer), socket_(address, {.buffer_bytes = 16 << 20}) {}
+  Monitor(Id of_output, std::size_t of_layer, const Address& address, Rate rate)
+      : output(of_output), layer(of_layer), socket_(address, {.buffer_bytes = 16 << 20}) {
+    const Buffer black = rtp::black_picture(rtp::kXs);
+    rtp::jpeg_xs::write_standard_boxes(rtp::kXs, rate, black, black.size(), black_);
+    rtp::append(black_, Bytes(black).subspan(rtp::jpeg_xs::box_bytes(black)));
+  }
 
   void read(ReceiveSpace& space) {
     const auto take = [&](const Batch& batch, Duration age) {
@@ -43,12 +50,17 @@ class Monitor {
     if ((rtp::load<4>(packet.payload, 0) & kPacketCounters) == 0) {
       open_ = Seen{pictures_.label_in(data), !packet.extension(rtp::kRepeatExtension).empty()};
       offset_ = 0;
+      rest_of_black_ = black_;
     } else if (packet.sequence != static_cast<std::uint16_t>(last_.sequence + 1) ||
                packet.timestamp != last_.timestamp) {
       open_.reset();
     }
     last_ = packet;
     if (!open_) return;
+    open_->is_black = open_->is_black && data.size() <= rest_of_black_.size() &&
+                      std::ranges::equal(data, rest_of_black_.first(data.size())) &&
+                      packet.marker == (data.size() == rest_of_black_.size());
+    if (open_->is_black) rest_of_black_ = rest_of_black_.subspan(data.size());
     while (!data.empty() && offset_ < open_->label.bytes) {
       const Bytes right = pictures_.from(open_->label, offset_);
       const std::size_t count = std::min(right.size(), data.size());
@@ -63,6 +75,8 @@ class Monitor {
 
   UdpSocket socket_;
   Pictures pictures_;
+  Buffer black_;
+  Bytes rest_of_black_;
   std::optional<Seen> open_;
   std::size_t offset_ = 0;
   rtp::Header last_;
