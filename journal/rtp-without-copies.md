@@ -67,3 +67,38 @@ So the one copy that is left costs 0.06, and the kernel has most of the rest. A 
 Without GRO, Kestrel's readers would take 7 cores in place of 2.7, and only a way round the kernel's sockets could mend that.
 
 The first runs without GRO repeated 143 and 31 frames of 150, on the release and on this. The benchmark had 12 cameras to a thread, and with 4 to a thread neither repeated any.
+
+## The whole of Kestrel: a miss
+The aim was 13 cores. `rtp_show drills/kestrel.toml --duration-s 12` ran on a quiet 32-core EPYC virtual machine, on `d0140889` and `0fd2290b` in turn.
+
+| | `d0140889` | `0fd2290b` |
+| --- | --- | --- |
+| right frames of 24,000 | 2, 4, 70 | 7,320, 5,887, 6,947 |
+| cores of nodes | 18.7, 18.2, 18.0 | 16.8, 16.4, 16.9 |
+| of which RTP in | 11.4, 11.6, 10.8 | 5.5, 5.4, 5.6 |
+| RTP out | 3.3, 2.5, 2.1, much of it black | 3.3, 3.4, 3.3 |
+| cameras, monitors and emulator | 12.2, 12.4, 12.5 | 13.6, 13.6, 13.5 |
+
+Nodes and instruments filled the machine, and the emulator ran over 100 ms late. So neither column is the cost of a clean show, which would be more: at least 17 cores now.
+RTP's threads and the cameras have the higher priority, so they got what they wanted, and the workers starved.
+
+Eight times an eighth of the show on the Xeon had made 13.3. The error was in RTP. On this machine a packet cost 1.1 µs to take in and 3.2 to send, against 0.55 and 1.4 there.
+The benchmark's own cameras, which do little but send, cost twice as much too, so it is probably the kernel. Two causes are likely, and neither has been measured:
+bytes that cross between the processor's dies, and every stream having one pair of addresses, whose counter of IP ids all senders share. The streams now have an address each.
+`half-kestrel.toml` is there to be measured on a machine with room. The whole needs its cameras on another machine.
+
+**Those runs also called 577 to 15,978 frames wrong,** on both builds. The monitor did not know that a receiver sends black, marked as a repeat, until its first picture, and some outputs never had one.
+It now compares such a frame with black, byte for byte. Half of Kestrel on 5 to 7 cores gave the same overload:
+
+| of 5,000 frames | wrong, by the first monitor | by the mended one, in another run: black | wrong |
+| --- | --- | --- | --- |
+| `d0140889`, 7 cores | 4,476 | 4,133 | 0 |
+| now, 5 cores | 3,412 | 4,416 | 0 |
+| now, 6 cores | | 2,741 | 0 |
+
+The runs on the EPYC kept no frames, and were not repeated with the mended monitor.
+
+## One camera against RIST: a miss
+In the same runs `one_camera` took 0.160, 0.162 and 0.148 of a core on `d0140889`, and 0.126, 0.125 and 0.134 now. RIST took 1.77 to 1.88 in the four runs in which it kept up,
+and 1.47 and 2.03 in two in which it did not. That is from 1/12 to 1/14, where the aim was 1/22, or 0.083 of a core.
+On the Xeon, the cipher is 17% of it, the kernel's copies and zeroing of pages 16%, the control threads 15% and parity 6%. All but control grow with the 2.16 packets that are sent for each of data.
