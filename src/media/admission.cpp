@@ -64,7 +64,7 @@ void Admission::update(MonoTime now, const Scene& scene) {
 }
 
 void Admission::begin_overload(MonoTime now, const Scene& scene) {
-  began_ = next_cut_ = now;
+  began_ = cut_is_felt_ = next_cut_ = now;
   air_lost_before_ = scene.air_lost;
   before_overload_ = measured_;
   lag_to_beat_ = {};
@@ -79,16 +79,19 @@ void Admission::on_overload(MonoTime now, const Scene& scene) {
   last_overloaded_ = now;
   busy_in_overload_ = before_overload_.share_of(&WorkerLoad::cpu_time, now, scene);
   const Duration lag = std::ranges::max(scene.workers, {}, &WorkerLoad::lag).lag;
-  if (now < next_cut_) {
+  if (now < cut_is_felt_) {
     lag_to_beat_ = std::max(lag_to_beat_, lag - kLeastGain);
     // What is lost before a cut can have helped is no reason to shed an output.
     air_lost_before_ = scene.air_lost;
     if (limit_ >= kFirstIdle) began_ = now;
     return;
   }
+  if (now < next_cut_) return;
+  // A lag that only wanders falls half of the time, so it must beat its best since the cut.
   const bool is_draining = lag < lag_to_beat_;
   if (!is_draining && !cut(now, scene, lag)) return;
   next_cut_ = now + kDrainTime + (is_draining ? 0ns : scene.reaction);
+  if (!is_draining) cut_is_felt_ = next_cut_;
   lag_to_beat_ = lag - kLeastGain;
 }
 

@@ -84,6 +84,7 @@ class Admission {
   Measure before_overload_;
   double busy_in_overload_ = 0;  ///< Of its busiest worker.
   bool has_relapsed_ = false;    ///< It came of a step too far.
+  MonoTime cut_is_felt_;
   MonoTime next_cut_;
   Duration lag_to_beat_{};  ///< A lag that has fallen below this is draining.
 

@@ -71,6 +71,19 @@ TEST_F(Admitting, TheFewestOutputsGoThatWillDo) {
   EXPECT_EQ(cuts, 2);
 }
 
+TEST_F(Admitting, ALagThatOnlyWandersIsNotTakenToBeDraining) {
+  claims.resize(8);
+  worker.is_overloaded = true;
+  claims.push_back({Id{8}, {Priority::kCarried}, 1});
+  for (int tick = 0; tick < 40; ++tick, now += 50ms) {
+    worker.lag = 60ms - tick % 7 * 5ms;
+    air_lost += 300ms;
+    admission.update(now, {{worker}, air_lost, 100ms, [this] { return claims; }});
+    claims.back().is_sent = false;
+  }
+  EXPECT_LT(admission.limit().value(), Rank{Priority::kPreview});
+}
+
 TEST_F(Admitting, NoOutputGoesForABriefOverloadOrWhileTheAirIsClean) {
   run_for(500ms, 2);
   run_for(10s, 100);
