@@ -58,15 +58,7 @@ void Admission::update(MonoTime now, const Scene& scene) {
     on_overload(now, scene);
   } else if (limit_) {
     if (now - measured_.at < std::max(kStep, scene.reaction)) return;
-    // It keeps up only by losing frames, or has no room to stand in for a neighbour that is behind.
-    const bool loses_air = scene.air_lost > std::exchange(air_lost_before_, scene.air_lost);
-    if (loses_air && limit_ < kFirstIdle && measured_.at > last_overloaded_ &&
-        measured_.share_of(&WorkerLoad::cpu_time, now, scene) > kMostBusy) {
-      cut(now, scene, {});
-      last_overloaded_ = now;
-    } else {
-      step_up(now, scene);
-    }
+    step_up(now, scene);
   }
   measured_ = {now, scene.workers};
 }
