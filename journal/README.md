@@ -137,6 +137,7 @@ The last column names what a later entry has replaced.
 | [ten-times](ten-times.md) | Fitting 184 nodes on one machine: packets that wake nobody, and one rank of priority. | Its ways to save a wake-up, by [one-way-to-wake](one-way-to-wake.md). |
 | [slow-wake-ups](slow-wake-ups.md) | Who gets the cores when every wake-up costs a millisecond, and a watch that causes stalls. | |
 | [one-way-to-wake](one-way-to-wake.md) | One rule of interrupt moderation in place of three special cases, and what that costs. | |
+| [pushing](pushing.md) | Holders push to the replica, and a router's worker looks only at news: each gain, the floor, and a container that was miscompiled. | |
 | [fewer-turns](fewer-turns.md) | What fewer and cheaper turns gained, and why a burst's answers come late on a full machine. | |
 | [control-threads](control-threads.md) | Quiet packets, polling only what has news, half the workers, and why control is not at a third. | |
 | [burst](burst.md) | A burst on a full machine: a core for the disk, slow cuts under strain, and fewer fetches. | |

@@ -72,7 +72,7 @@ A test that moved the order through 20 phases did not meet the race without the 
 | --- | --- | --- |
 | `TenthTooMuchInAnyLayout/FarStandby` | 4 seeds of 32, and 2 before these mends | The standby in another hub is not limited until a frame breaks or all its packets wait. Until then it sends what the first replica sheds, with parity, and the queue reaches 100 ms |
 | `Congestion.ARouterKnowsWhatIsShed*` | 5 seeds of 12 | The test seems to be wrong. It wants five cold takes to each warm one, of the 5 to 13 that its operators happen to make. In three failing seeds, 6 of the 9 warm takes were of a camera taken within the last second. The other three were not traced |
-| `Routers.KnownBugOutputsThatAreNotShed*`, as it was | 8 seeds of 12, and 9 before the media plane changed | The product is wrong, and by more than the test's one seed showed. On 5 seeds, seven outputs that are not shed lose 14 to 79 frames of 150. On 2, four or five outputs are shed and the rest are clean. It now searches the seeds |
+| `Routers.KnownBugOutputsThatAreNotShed*`, as it was | 8 seeds of 12, and 9 before the media plane changed | The product is wrong, and by more than the test's one seed showed. On 5 seeds, seven outputs that are not shed lose 14 to 79 frames of 150. On 2, four or five outputs are shed and the rest are clean. It has since been [mended](shedding-by-rank.md#a-lag-that-wanders) |
 
 ## Mended since
 

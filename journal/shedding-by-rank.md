@@ -48,9 +48,23 @@ Fourteen outputs with nothing idle, on two cores, one run each:
 - A gateway shed two outputs for no reason. Idle frames that were already queued ran out of time after the cut, and passed for lost air. Losses now count only once a cut can have helped.
 - Cuts overshoot, and the wait before a step then kept outputs off for 16 s. A worker that was busy all the time has a core to itself, so its time is now trusted to say what fits.
 
+## A lag that wanders
+At 60 µs a packet, three simulated routers shed two or three outputs of nine, and then three to seven others went on losing frames, on all of 12 seeds.
+We took it that two routers kept up, and outvoted the third. A trace of the limits showed that the busiest router had never set a limit on air at all.
+Its lag wandered between 30 and 60 ms. Each dip of 5 ms passed for draining, and began the wait for an output's price again. So the least busy router decided.
+
+A lag now drains only if it beats its best since the last cut, and only a cut begins that wait again.
+
+| µs a packet | before | now |
+| --- | --- | --- |
+| 52 | two shed, and four more lose 9 to 93 frames of 150 (4 seeds) | three shed, a fourth for part of the time, and the rest clean (4 seeds) |
+| 60 | as above | four shed and the rest clean, on 15 seeds of 16. The other sheds a fifth |
+| 70 | on 3 seeds of 4, outputs that are not shed lose frames | five or six shed, and the rest clean (4 seeds) |
+
+We also let a router that was over 90% busy and still lost air shed one more (`f142f1d1`). That mended nothing further, and shed a fifth output on one seed of 8, so it was taken out.
+
 ## What is left
 - Routers that suddenly get far too much lose two to four frames on each output before the gateway's shedding reaches them. They could drop idle packets unread, if packets said their rank.
-- At 60 µs a packet, two simulated routers were left 85 and 97% busy and the third behind, so three outputs of nine were shed whole, and three more lost 4 to 8% of their frames. At 52 µs six had repeats too. The test is kept as an expected failure.
 - On shared cores, a worker's own time says nothing of the room that is left. Its wait for a core, from `/proc/self/task/*/schedstat`, would.
 - Full paths and receivers still share the loss among all outputs. A path gives no measure of room but trying, and drills ask for pictures within a second of its return.
 - `every-camera` itself has not been run.
