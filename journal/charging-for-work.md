@@ -50,3 +50,16 @@ An eighth of `every-camera`, with its cut path and its burst, was then played fo
 ## What is left
 A turn costs the same in any show, though a real control thread's grows with the show. A camera that nobody wants costs nothing, nor do RTP, the store and the emulator.
 The costs are of one machine on one day, and must be fitted again for a new media plane.
+
+## Fitted again
+The same nine shows, by the same method, on the media plane of c903ebdf:
+
+| µs | turn | batch | kB sent | kB read |
+| --- | --- | --- | --- | --- |
+| control | 110 | 9.4 | | |
+| a gateway's worker | 78 | 11.1 | 0.296 | |
+| a router's worker | 78 | 11.1 | 0.229 | 0.152 |
+| a receiver's worker | 78 | 11.1 | not measured | 0.293 |
+
+These give the six fitted shows to within 6%, and the other three +7%, -3% and +12%. `sim/work.h` still has the first fit. Nodes read their threads' time, so
+new costs could change what the tests of overload put them through, and that has not been checked. A large show on a full machine costs more than either fit: `busy-hosts` took 1.8 times the first.
