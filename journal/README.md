@@ -144,6 +144,7 @@ The last column names what a later entry has replaced.
 | [burst](burst.md) | A burst on a full machine: a core for the disk, slow cuts under strain, and fewer fetches. | |
 | [passes-over-bytes](passes-over-bytes.md) | Why Kestrel repeated frames without AVX-512: the cipher, backlogs, lone workers and the emulator. | |
 | [runs-of-packets](runs-of-packets.md) | Work for each run and not each packet, a pool with no lock, and how near the floor that is. | |
+| [half-the-cores](half-the-cores.md) | How far the cores came down, where the rest go, and why nodes kept their workers. | |
 | [encrypt-once](encrypt-once.md) | Routers that pass bodies on unopened were built, and took more cores. Rings, gathering and splice. | |
 | [goal](goal.md) | Why a burst and a router's death repeated frames: backlogs, the lead's margin, and strain. | |
 | [roofline](roofline.md) | The least that a frame and Kestrel can cost, and what was tried on the gap. | |

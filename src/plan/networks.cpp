@@ -39,7 +39,7 @@ void examine_addresses(const Show& show, const NodeConfig& node, Findings& findi
 bool share_carrier(const Show& show, const NodeConfig& node, Path one, Path other) {
   const Endpoint& first = node.paths[one];
   const Endpoint& second = node.paths[other];
-  const bool is_block = second.bind == first.bind.plus((other - one) * node.port_run());
+  const bool is_block = second.bind == first.bind.plus((other - one) * (1 + node.workers));
   if (first.interface != second.interface || is_block || is_loopback(first.bind)) return false;
   return !first.interface.empty() || std::ranges::any_of(show.nodes, [&](const auto& entry) {
     const NodeConfig& peer = entry.second;

@@ -10,7 +10,7 @@ void add_paths(const NodeConfig& node, std::vector<PortUse>& uses) {
     if (!endpoint.address.is_set()) continue;
     if (uses.empty() || uses.back().first.plus(uses.back().count) != endpoint.address)
       uses.push_back({"nodes", endpoint.address, 0});
-    uses.back().count += node.port_run();
+    uses.back().count += 1 + node.workers;
   }
 }
 

@@ -58,7 +58,7 @@ class EndpointReader {
   explicit EndpointReader(const Show& show) : show_(show) {}
 
   void read(NodeConfig& node, const Setting& table) {
-    const int run = node.port_run();
+    const int run = 1 + node.workers;
     const Endpoint block = read_endpoint(table, run * (1 + show_.paths), "");
     const auto own = table["path"].list();
     if (table["path"] && own.size() != show_.paths) {
@@ -98,7 +98,7 @@ class EndpointReader {
     if (v6 != endpoint.bind.v6) {
       place.fail(fmt::format("{} uses IPv{}, where {} uses IPv{}", user, v6 ? 4 : 6, other, v6 ? 6 : 4));
     }
-    const int run = node.port_run();
+    const int run = 1 + node.workers;
     ports_.take(PortPlan::Protocol::kUdp, is_loopback(endpoint.address) ? Id{} : network, endpoint.address,
                 run, "", user, place);
     ports_.take(PortPlan::Protocol::kUdp, machine(node, endpoint.bind), endpoint.bind, run,
@@ -125,19 +125,12 @@ class EndpointReader {
 
 void lay_out_ports(Draft& draft, Sizing sizing) {
   const std::map<Id, int> workers = workers_needed(draft.show, sizing);
-  const std::map<Id, int> ports = worker_ports(draft.show, sizing);
   EndpointReader reader(draft.show);
   for (const Id id : draft.show.node_order) {
     NodeConfig& node = draft.show.nodes.at(id);
     const Setting& table = draft.node_tables.at(id);
     const int* const pinned = lookup(draft.pins.workers, id);
     node.workers = table["workers"].count(1, kMaxWorkers, pinned != nullptr ? *pinned : workers.at(id));
-    if (pinned != nullptr) {
-      const int* const spare = lookup(draft.pins.spare_ports, id);
-      node.spare_ports = spare != nullptr && node.workers == *pinned ? std::clamp(*spare, 0, kMaxWorkers) : 0;
-    } else {
-      node.spare_ports = table["workers"] ? 0 : ports.at(id) - node.workers;
-    }
     node.paths.clear();
     reader.read(node, table);
   }

@@ -46,7 +46,7 @@ class FastestCameras {
   std::map<Id, std::vector<Answer>> known_;
 };
 
-/// What one port stands for: a venue's cameras, a receiver's outputs, or all that goes in
+/// What one worker carries: a venue's cameras, a receiver's outputs, or all that goes in
 /// and out of a router, protection included.
 double worker_mbps(Role role) { return role == Role::kVenue ? 4000 : role == Role::kReceiver ? 2000 : 8000; }
 
@@ -155,7 +155,7 @@ WorkerPlacement place_outputs(const Show& show, const NodeConfig& node, const Wo
   return place_on_workers(std::move(loads), node.workers, before);
 }
 
-std::map<Id, int> worker_ports(const Show& show, Sizing sizing) {
+std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
   FastestCameras fastest(show);
   std::map<Id, double> mbps = loads_mbps(show, fastest);
   std::map<Id, int> fewest;
@@ -169,30 +169,6 @@ std::map<Id, int> worker_ports(const Show& show, Sizing sizing) {
   std::map<Id, int> workers;
   for (const auto& [id, node] : show.nodes)
     workers[id] = std::min(with_spares(node.role, with_neighbours(show, node, fewest)), kMaxWorkers);
-  return workers;
-}
-
-/// Each further worker takes turns of its own for the same packets, so a node has one for each two ports,
-/// unless that would leave them over half full (journal/world-saturday.md).
-std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
-  FastestCameras fastest(show);
-  std::map<Id, double> mbps = loads_mbps(show, fastest);
-  // Two such frames that fall on one worker can take all the time that a short delay has.
-  constexpr double kLargeFramesMbps = 1000;
-  const bool has_large_frames = std::ranges::any_of(
-      show.cameras, [](const auto& camera) { return camera.second.mbps >= kLargeFramesMbps; });
-  std::map<Id, int> workers = worker_ports(show, sizing);
-  if (has_large_frames) return workers;
-  const std::map<Id, int> most =
-      sizing == Sizing::kHalfFull ? workers : worker_ports(show, Sizing::kHalfFull);
-  for (auto& [id, count] : workers) {
-    const NodeConfig& node = show.nodes.at(id);
-    // A camera that is not sent costs a worker little.
-    const double half_full = node.role == Role::kVenue
-                                 ? sent_mbps(show, show.sites.at(node.venue()), fastest) / kSentMbps
-                                 : mbps[id] / worker_mbps(node.role);
-    count = static_cast<int>(std::min<double>(count, std::ceil(std::max(most.at(id) / 2.0, half_full))));
-  }
   return workers;
 }
 

@@ -24,8 +24,6 @@ enum class Sizing : std::uint8_t {
   kFewestPorts,  ///< What a show file can count on, when it lays its nodes' ports close together.
 };
 
-/// The ports that each node has for workers on a path. Addresses rest on this, so it must never change.
-std::map<Id, int> worker_ports(const Show& show, Sizing sizing);
 /// Media threads enough for each node's load.
 std::map<Id, int> workers_needed(const Show& show, Sizing sizing);
 

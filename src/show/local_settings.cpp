@@ -12,7 +12,7 @@ constexpr std::string_view kAddressPrefix = "address ";
 /// A node's ports follow from its workers and the show's paths, so they mean nothing with other counts.
 std::string place_of(const NodeConfig& node, std::size_t path) {
   return fmt::format("{:08x} {}/{} {}", static_cast<std::uint32_t>(node.id), path, node.paths.size(),
-                     node.workers + node.spare_ports);
+                     node.workers);
 }
 
 /// `ShowType` may be const. A bind that is only the node's address again is left to `visit_bind`.

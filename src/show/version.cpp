@@ -39,10 +39,7 @@ Pins pins_of(const Show& show, const Pins& before) {
     const std::uint64_t* added = lookup(before.added, id);
     pins.added[id] = added != nullptr ? * added : pins.additions = before.additions + 1;
   }
-  for (const auto& [id, node] : show.nodes) {
-    pins.workers[id] = node.workers;
-    if (node.spare_ports > 0) pins.spare_ports[id] = node.spare_ports;
-  }
+  for (const auto& [id, node] : show.nodes) pins.workers[id] = node.workers;
   return pins;
 }
 

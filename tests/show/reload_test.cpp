@@ -138,9 +138,9 @@ TEST(Reload, RefusesWhatEveryNodeWouldHaveToChangeAtOnce) {
 }
 
 TEST(Reload, ARefusalGivesTheLineThatMakesTheChangeAcceptable) {
-  const std::string busier = replaced(small_show(), "cameras = 4", "cameras = 30");
+  const std::string busier = replaced(small_show(), "cameras = 4", "cameras = 20");
   EXPECT_THAT(verdict(small_show(), busier), HasSubstr("give it workers = 1"));
-  EXPECT_EQ(verdict(small_show(), replaced(busier, "cameras = 30", "cameras = 30\nworkers = 1")), kAccepted);
+  EXPECT_EQ(verdict(small_show(), replaced(busier, "cameras = 20", "cameras = 20\nworkers = 1")), kAccepted);
 }
 
 TEST(Reload, GivesNewStoresToOneRouterAtATime) {

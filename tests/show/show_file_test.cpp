@@ -97,46 +97,36 @@ TEST(ShowFile, WorkersFollowEachNodesLoad) {
   const std::string text =
       replaced(replaced(small_show(), "cameras = 4", "cameras = 24"), "outputs = 3", "outputs = 12");
   const ShowPtr show = parse_show(text);
-  EXPECT_EQ(node(parse_show(text + "[network]\nprotection = \"duplicate\"\n"), "london/r1").workers, 4);
-  for (const auto& [name, workers, ports] : {std::tuple{"v1", 2, 3},
-                                             {"v2", 1, 2},
-                                             {"london/r1", 2, 4},
-                                             {"london/receiver", 2, 5},
-                                             {"london/desk", 1, 2}}) {
-    const NodeConfig& config = node(show, name);
-    EXPECT_EQ(config.workers, workers) << name;
-    EXPECT_EQ(config.paths[2].bind, config.paths[1].bind.plus(ports)) << name;
-  }
+  EXPECT_EQ(node(parse_show(text + "[network]\nprotection = \"duplicate\"\n"), "london/r1").workers, 5);
+  EXPECT_EQ(node(show, "v1").workers, 2);
+  EXPECT_EQ(node(show, "v2").workers, 1);
+  EXPECT_EQ(node(show, "london/r1").workers, 3);
+  EXPECT_EQ(node(show, "london/receiver").workers, 4);
+  EXPECT_EQ(node(show, "london/desk").workers, 1);
 }
 
 TEST(ShowFile, NoRouterOfABusyHubIsLeftWithOneWorker) {
   // With seven outputs, two routers make five each, which is too much for one worker. The third makes four.
-  for (const auto& [outputs, workers] : {std::pair{"outputs = 6", 1}, {"outputs = 7", 2}}) {
+  for (const auto& [outputs, workers] : {std::pair{"outputs = 6", 1}, {"outputs = 7", 3}}) {
     const ShowPtr show = parse_show(replaced(small_show(), "outputs = 3", outputs));
     for (const char* router : {"london/r1", "london/r2", "london/r3"})
       EXPECT_EQ(node(show, router).workers, workers) << router << ", " << outputs;
   }
 }
 
-TEST(ShowFile, EveryPortHasAWorkerInAShowOfLargeFrames) {
-  const ShowPtr show = parse_show(small_show() + "[video]\nmbps = 3000\n");
-  EXPECT_GT(node(show, "london/receiver").workers, 1);
-  for (const auto& [id, config] : show->nodes) EXPECT_EQ(config.spare_ports, 0) << config.name;
-}
-
 TEST(ShowFile, AVenueHasWorkersForWhatItSends) {
-  const std::string text = replaced(small_show(), "cameras = 4", "cameras = 24");
+  const std::string text = replaced(small_show(), "cameras = 4", "cameras = 12");
   EXPECT_EQ(node(parse_show(text), "v1").workers, 1);
-  EXPECT_EQ(node(parse_show(text + "carry = \"all\""), "v1").workers, 3);
+  EXPECT_EQ(node(parse_show(text + "carry = \"all\""), "v1").workers, 2);
 }
 
-TEST(ShowFile, PortsThatLieCloseTogetherMeanShorterRunsAndNoRefusal) {
+TEST(ShowFile, PortsThatLieCloseTogetherMeanFewerWorkersAndNoRefusal) {
   const auto with_desk_at = [](const std::string& port) {
     return parse_show(replaced(replaced(small_show(), "outputs = 3", "outputs = 12"), "10.2.1.101:7000",
                                "10.2.1.100:" + port));
   };
-  EXPECT_EQ(node(with_desk_at("7025"), "london/receiver").port_run(), 5);
-  EXPECT_EQ(node(with_desk_at("7015"), "london/receiver").port_run(), 3);
+  EXPECT_EQ(node(with_desk_at("7025"), "london/receiver").workers, 4);
+  EXPECT_EQ(node(with_desk_at("7015"), "london/receiver").workers, 2);
   EXPECT_THAT(refusal([&] { with_desk_at("7014"); }), HasSubstr("also uses"));
 }
 

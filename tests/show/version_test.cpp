@@ -70,7 +70,7 @@ TEST_F(Versions, KeepPortsAsTheLoadFallsOrTheFileStatesTheWorkersThatThereAre) {
   file = pack_show_text(busy);
   const auto last_path = [](const ShowPtr& show) { return show->nodes.at(id_of("v1")).paths.back().bind; };
   const NodeConfig first = parse_show(busy)->nodes.at(id_of("v1"));
-  ASSERT_GT(first.spare_ports, 0);
+  ASSERT_GT(first.workers, 1);
   EXPECT_EQ(last_path(next(small_show())), first.paths.back().bind);
   const std::string stated = "cameras = 24\nworkers = " + std::to_string(first.workers);
   EXPECT_EQ(last_path(next(replaced(busy, "cameras = 24", stated))), first.paths.back().bind);

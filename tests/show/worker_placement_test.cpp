@@ -98,7 +98,7 @@ TEST(WorkerPlacement, OutputsWhoseIdsAllFallAlikeAreSpreadByTheirLayers) {
   std::map<int, std::size_t> layers;
   for (const auto& [output, worker] : place_outputs(*show, show->nodes.at(id_of("london/receiver"))))
     layers[worker] += show->outputs.at(output).initial.size();
-  EXPECT_THAT(layers, testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, 6))));
+  EXPECT_THAT(layers, testing::AllOf(testing::SizeIs(6), testing::Each(testing::Pair(testing::_, 3))));
 }
 
 }  // namespace

@@ -13,8 +13,9 @@ Engineer::Engineer(std::uint64_t seed, const std::string& text)
   sign(first_.file);
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): its callers move the text in.
 ShowFile Engineer::approve(const Version& in_force, std::string text, Insistence insistence) {
-  ShowFile file = pack_show_text(std::move(text), &in_force.file);
+  ShowFile file = pack_show_text(text, &in_force.file);
   file.approval = {.follows = in_force.number, .is_off_air = insistence == Insistence::kOffAir, .by = "sim"};
   file.approval.orders_catalogue = insistence == Insistence::kOrderCatalogue;
   file.approval.is_forced = insistence >= Insistence::kForce;
