@@ -1,6 +1,6 @@
 # Half the cores
 
-The aim was Kestrel on half of 3.0.0's cores. It was missed: the same show takes about 0.7 to 0.8 of them.
+The aim was Kestrel on half of 3.0.0's cores. It was missed by far: with the same emulator, on a host that kept stalling, the show takes 0.85 to 0.93 of them.
 
 ## The design that was meant, and the one that won
 Routers were to pass packets on without decrypting them. That was built, and [took more cores](encrypt-once.md). A router is bound by its passes over
@@ -44,4 +44,20 @@ three rounds, and for 1,753, 27 and 148 s in the new build's, which were longer.
 ## Half the workers, undone
 That build gave most nodes half as many workers (939a7b95, d56ebb31), which saved 5 to 13% of the workers' time. In round 2 Kestrel lost 500 frames with no stall and over half of the
 machine idle, and `768-flows` and `long-haul` shed cameras with more idle still. The likely cause is single threads that were full, as [they had been before](world-saturday.md#workers), though these runs did not record that.
-A slower processor must not cost frames, so nodes have their earlier workers again. The table has not been measured since.
+A slower processor must not cost frames, so nodes have their earlier workers again.
+
+## With the earlier workers
+7250d718 in turn with the release, on another such EPYC. It was busier still: the cores waited for 92 to 409 s in each round. Each cell has the cores, the repeats, the stalls, and any checks that failed.
+
+| drill | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| `kestrel`, 3.0.0 | 13.8; 0; 8 | 17.2; 11; 670; checks 4, 6 | 16.1; 0; 670 |
+| `kestrel`, the same emulator | 11.8; 0; 1 | 15.2; 0; 674; check 4 | 15.0; 0; 739 |
+| `kestrel`, the emulator as a layer | 12.7; 1,334; 200; checks 1, 4, 6 | 13.8; 0; 558; checks 1, 4 | 15.0; 0; 700; check 1 |
+| `quickest-paths` at 85 ms, 3.0.0 | 3.1; 0; 48 | 3.8; 6; 166; checks 1, 4, 6 | 3.3; 1; 15; check 6 |
+| `quickest-paths` at 85 ms | 2.7; 0; 0 | 3.0; 3; 16; checks 4, 6 | 2.9; 4; 19; checks 1, 6 |
+| `768-flows` | 11.3; 0; 0 | 8.9; 0; 463; checks 6, 7 | 8.8; 0; 489; checks 1, 6, 7 |
+| `long-haul` | 11.6; 37; 334; checks 6, 7 | 10.7; 22; 495; checks 4, 6, 7 | 9.5; 34; 460; checks 6, 7 |
+
+The three runs of the new build that had at most one stall all passed, and `768-flows` did so for the first time. Amid hundreds of stalls it and `long-haul` shed carried cameras, with most cores idle.
+The recorder's own saving is in the new build's cores, since the release was not patched to have it. Kestrel failed all three runs with the layer, and one with the process. Whether the layer is harder on a stalling host is not known.
