@@ -9,6 +9,7 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 
 | what was seen | tried since, in the simulator unless it says otherwise |
 | --- | --- |
+| In `LiveShort/LiveLipSync`, the free camera at the far twins was 749 samples from its sound, where 720 are allowed | In 20 more live runs it was 71 to 561 out. The near one was always within 50, so the cause may be that sender or its start |
 | [Two repeats](independent-check.md#after-the-last-mends) with one router 400 ms slow | 24 seeds were clean |
 | A first replica [lacks 5 to 7 frames](standby.md#what-it-does-not-do) after one of three hubs slows by 400 ms | 120 runs had no repeat. In 80 more, no replica in a healthy hub lacked a frame |
 | [A repeat after a router's restart, and a skipped frame](match-test.md) while the other twin stalled | Not tried: it took hours on 48 machines |
