@@ -71,5 +71,8 @@ else()
   add_mutants(schedule_sim schedule)
   add_mutants(whole_show shows)
   add_mutants(as_run_sim log)
+  add_test(NAME LiveStoredShow.b50d400b COMMAND python3 -B setup/stored_show.py $<TARGET_FILE:framelock>
+    store/fixtures/whole-show-b50d400b.tar.xz WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(LiveStoredShow.b50d400b PROPERTIES LABELS setup RUN_SERIAL ON PROCESSORS 2 TIMEOUT 180)
   add_test(NAME TestRunner COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_test.py)
 endif()

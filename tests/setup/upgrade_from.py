@@ -126,13 +126,13 @@ def work(plant: Plant, is_recent: bool) -> None:
             plant.call(f"{streams}{plant.call(streams)[0]}staged", patch, method="PATCH")
 
 
-def holdings(plant: Plant, tokens: list[str], is_recent: bool) -> dict[str, object]:
+def holdings(plant: Plant, tokens: list[str], is_recent: bool, log_query: str = "") -> dict[str, object]:
     now = plant.call(DESK + "outputs")["frame"]
     outputs = plant.call(DESK + "outputs")["outputs"]
     held: dict[str, object] = {key: [each[key] for each in outputs] for key in ("program", "preview", "locked_by")}
     held["bookings"] = [(cut["frame"], cut["cameras"]) for each in outputs for cut in each["cuts"] if cut["frame"] > now]
     held["log"] = sorted((row["frame"], row["output"], row["cameras"], row["operator"])
-                         for row in plant.call(DESK + "as-run?production=world")["cuts"] if row["operator"])
+                         for row in plant.call(DESK + "as-run?production=world" + log_query)["cuts"] if row["operator"])
     held["tokens"] = [plant.admits(token) for token in tokens]
     if is_recent:
         held["pages"] = plant.call(DESK + "pages")["pages"]

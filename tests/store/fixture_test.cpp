@@ -16,7 +16,7 @@ namespace framelock::schedule {
 namespace {
 
 const std::filesystem::path kFixtures = SOURCE_DIR "/tests/store/fixtures";
-constexpr int kLastReleasedVersion = 4;
+constexpr int kLastReleasedVersion = 5;
 const Id kProduction = id_of("world");
 const Id kOutput = id_of("world/out1");
 const Id kSplit = id_of("world/out2");
@@ -122,7 +122,7 @@ TEST(StoreFixture, EveryReleasedVersionOpensWhole) {
     const Ledger ledger = Ledger::restore(stored).value();
     EXPECT_EQ(stored.papers, Papers{.number = kGeneration.number});
     ASSERT_EQ(migration::with_origin(ledger.generation, 0), kGeneration);
-    EXPECT_NE(ledger.generation, kGeneration) << "it has an origin";
+    EXPECT_EQ(ledger.generation != kGeneration, version <= 4) << "those formats had an origin";
     EXPECT_EQ(ledger.first, kFirst);
     EXPECT_EQ(ledger.next, kFirst + 10);
     EXPECT_EQ(ledger.state.lead, 277ms);
