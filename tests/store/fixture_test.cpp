@@ -97,7 +97,7 @@ TEST(StoreFixture, DISABLED_Write) {
   }
   AsRunFolder(folder / "as-run").add(migration::number_old_rows(kAsRun));
   // The rest is space that has yet to be used.
-  std::filesystem::resize_file(folder / "schedule.db", 16 << 10);
+  std::filesystem::resize_file(folder / "schedule.db", 24 << 10);
 }
 
 void expect_commands_in_force(const ScheduleState& state, const std::vector<Command>& list,
