@@ -110,9 +110,10 @@ void AsRunStore::add_waiting() {
 void AsRunStore::look_at_folder() {
   Health health{failure_};
   std::error_code gone;
-  for (const auto& file : fs::directory_iterator(folder_.path(), gone)) {
-    if (file.path().extension() == ".corrupt") health.corrupt_file = file.path();
-    if (const auto bytes = file.file_size(gone); !gone) health.bytes += bytes;
+  for (fs::directory_iterator file(folder_.path(), gone); file != fs::directory_iterator();
+       file.increment(gone)) {
+    if (file->path().extension() == ".corrupt") health.corrupt_file = file->path();
+    if (const auto bytes = file->file_size(gone); !gone) health.bytes += bytes;
   }
   health.is_low = fs::space(folder_.path().parent_path(), gone).available < room_bytes_ + kWarningBytes;
   health_.publish(std::move(health));

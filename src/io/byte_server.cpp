@@ -1,6 +1,7 @@
 #include "io/byte_server.h"
 
 #include "io/dated_socket.h"
+#include "io/fail_alone.h"
 
 #include <boost/asio/write.hpp>
 
@@ -19,7 +20,8 @@ class TcpStream final : public ByteStream, public std::enable_shared_from_this<T
       boost::system::error_code error;
       const std::size_t count = co_await self->socket_.async_read_some(asio::buffer(bytes), into(error));
       if (error) break;
-      self->on_bytes({bytes.data(), count}, self->socket_.arrived());
+      if (!run_or_fail_alone([&] { self->on_bytes({bytes.data(), count}, self->socket_.arrived()); }))
+        self->close();
     }
     self->on_close();
   }

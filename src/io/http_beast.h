@@ -11,12 +11,16 @@
 #include <boost/beast/websocket/ssl.hpp>
 #include <deque>
 
+#include "io/fail_alone.h"
 #include "io/http.h"
 
 namespace framelock::http {
 
 namespace beast = boost::beast;
 
+/// Beast has no limit of its own on a trailer or a chunk's header, and throws at a field of 64 KiB. But it
+/// needs each whole in the buffer, which a body only passes through.
+inline constexpr std::size_t kMaxUnparsedBytes = 32 << 10;
 inline constexpr std::size_t kMaxWaitingBytes = 8 << 20;
 /// More than that may be sent at once, and the quickest reader needs a moment for it.
 inline constexpr std::chrono::seconds kTimeToCatchUp{1};
@@ -59,7 +63,9 @@ class BeastSocket final : public Socket, public std::enable_shared_from_this<Bea
       if (on_start) on_start();
       if (!stream_.is_message_done()) co_await stream_.async_read(buffer, into(error));
       if (error) break;
-      if (!farewell_) events.on_message(beast::buffers_to_string(buffer.data()));
+      if (!farewell_ &&
+          !run_or_fail_alone([&] { events.on_message(beast::buffers_to_string(buffer.data())); }))
+        close("a message could not be dealt with");
       buffer.clear();
     }
     drop(stream_.reason().reason.empty() ? error.message() : stream_.reason().reason.c_str());

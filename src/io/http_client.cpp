@@ -31,7 +31,7 @@ asio::awaitable<Response> exchange(Stream stream, const Remote& remote, const Re
     auto message = message_of(remote, *request);
     co_await beast::http::async_write(stream, message, asio::use_awaitable);
 
-    beast::flat_buffer buffer;
+    beast::flat_buffer buffer(kMaxUnparsedBytes);
     beast::http::response_parser<beast::http::string_body> parser;
     parser.body_limit(take_part ? std::numeric_limits<std::uint64_t>::max() : kMaxResponseBytes);
     auto on_chunk = [&](std::uint64_t /*left*/, beast::string_view part, beast::error_code& /*error*/) {

@@ -139,11 +139,12 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   beast::error_code limit_body(Parser& parser) {
     const auto& head = parser.get();
-    const std::uint64_t bytes = parser.content_length().value_or(0);
-    body_limit_ = bytes <= kMaxBodyBytes
+    body_limit_ = !parser.chunked() && parser.content_length().value_or(0) <= kMaxBodyBytes
                       ? kMaxBodyBytes
                       : server_->handler.body_limit({head.method_string(), head.target(), headers_of(head)});
     parser.body_limit(body_limit_);
+    // A body that comes in chunks does not state its length.
+    const std::uint64_t bytes = parser.content_length().value_or(body_limit_);
     if (bytes > body_limit_) return beast::http::error::body_limit;
     if (bytes > kMaxBodyBytes) allow(server_->config.request_time * (1 + bytes / kMaxBodyBytes));
     return {};
@@ -160,10 +161,10 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       server_->handler.count_refusal(cause);
       return error_response(status, text);
     };
-    if (error == beast::http::error::body_limit || error == beast::http::error::buffer_overflow) {
+    if (error == beast::http::error::body_limit) {
       return refuse(413, "too_large", fmt::format("the body is over {} bytes", body_limit_));
     }
-    if (error == beast::http::error::header_limit) {
+    if (error == beast::http::error::header_limit || error == beast::http::error::buffer_overflow) {
       return refuse(431, "too_large", fmt::format("the headers are over {} bytes", kMaxHeaderBytes));
     }
     if (error == asio::error::operation_aborted) {
@@ -191,12 +192,13 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       std::optional<Outcome> outcome;
     };
     const auto awaited = std::make_shared<Awaited>(Awaited{asio::steady_timer(tcp().get_executor())});
-    ask([weak = std::weak_ptr(awaited)](Outcome&& outcome) {
+    const Reply reply = [weak = std::weak_ptr(awaited)](Outcome&& outcome) {
       if (const auto still = weak.lock()) {
         still->outcome = std::move(outcome);
         still->ready.cancel();
       }
-    });
+    };
+    if (!run_or_fail_alone([&] { ask(reply); }) && !awaited->outcome) reply(failure_response());
     if (!awaited->outcome) {
       beast::error_code cancelled;
       awaited->ready.expires_at(asio::steady_timer::time_point::max());
@@ -283,7 +285,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   ArrivedAt opened_ = arrival_at(stream_);
   ArrivedAt held_by_handshake_until_ = ArrivedAt::min();
   asio::steady_timer watchdog_{stream_.get_executor()};
-  beast::flat_buffer buffer_{kMaxBodyBytes};
+  beast::flat_buffer buffer_{kMaxUnparsedBytes};
   std::size_t body_limit_ = kMaxBodyBytes;  ///< Of the request that is being read.
 };
 
@@ -326,6 +328,10 @@ Response json_response(unsigned status, const nlohmann::json& body) {
 
 Response error_response(unsigned status, const std::string& text) {
   return json_response(status, {{"error", text}});
+}
+
+Response failure_response() {
+  return error_response(500, "the request has failed, and the node's log says why");
 }
 
 }  // namespace framelock::http

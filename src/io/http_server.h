@@ -58,5 +58,7 @@ std::string json_text(const nlohmann::json& value);
 Response json_response(unsigned status, const nlohmann::json& body);
 /// {"error": text}
 Response error_response(unsigned status, const std::string& text);
+/// For a request whose handler threw.
+Response failure_response();
 
 }  // namespace framelock::http

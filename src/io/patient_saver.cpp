@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/fail_alone.h"
+
 namespace framelock {
 namespace {
 
@@ -24,7 +26,9 @@ void PatientSaver::save(const std::string& what, Save save) {
   Waiting& waiting = waiting_[what];
   waiting.save = std::make_shared<const Save>(std::move(save));
   waiting.is_tried = false;
-  if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  // If no thread can be started, the save waits for the next, and `trouble` tells of it.
+  if (!thread_.joinable())
+    run_or_fail_alone([this] { thread_ = std::jthread(std::bind_front(&PatientSaver::run, this)); });
   changed_.notify_all();
 }
 

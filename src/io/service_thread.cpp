@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "io/fail_alone.h"
+
 namespace framelock {
 namespace {
 
@@ -14,7 +16,7 @@ void repeat(std::unique_ptr<asio::steady_timer> timer, Duration period, std::fun
   asio::steady_timer& waiting = *timer;
   waiting.expires_after(period);
   waiting.async_wait([timer = std::move(timer), period, job = std::move(job)](auto /*error*/) mutable {
-    job();
+    run_or_fail_alone(job);
     repeat(std::move(timer), period, std::move(job));
   });
 }
@@ -27,7 +29,7 @@ ServiceThread::~ServiceThread() { stop(); }
 void ServiceThread::start() {
   thread_ = std::thread([this] {
     const auto busy = asio::make_work_guard(*context_);
-    context_->run();
+    while (!run_or_fail_alone([this] { context_->run(); })) continue;
   });
 }
 

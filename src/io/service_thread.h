@@ -14,6 +14,7 @@ namespace framelock {
 
 /// A thread for work that must stay off the control and media threads: TCP, TLS, JSON and files.
 /// Its owner declares it before whatever uses it, and stops it before any of that is destroyed.
+/// A job that throws fails alone.
 class ServiceThread {
  public:
   ServiceThread();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <thread>
 
+#include "io/fail_alone.h"
 #include "node/channel.h"
 
 namespace framelock {
@@ -27,7 +28,7 @@ class SideThread {
       has_jobs_ = false;
       for (const auto& job : jobs_.take()) {
         if (!job) return;
-        job();
+        run_or_fail_alone(job);
       }
     }
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "io/descriptor.h"
+#include "io/fail_alone.h"
 
 namespace framelock {
 namespace {
@@ -16,7 +17,7 @@ asio::awaitable<void> accept_all(Tcp::acceptor acceptor, std::function<void(Tcp:
       rest.expires_after(20ms);
       co_await rest.async_wait(asio::use_awaitable);
     } else if (!socket.set_option(Tcp::no_delay(true), error)) {
-      serve(std::move(socket));
+      run_or_fail_alone([&] { serve(std::move(socket)); });
     }
   }
 }

@@ -34,7 +34,7 @@ std::vector<SentStream> Neighbours::ask(const Show& show, Id self, bool is_back)
     if (own.role != Role::kReceiver || node.role != Role::kReceiver) continue;
     if (id == self || id == own.twin || !node.nmos.listen.is_set()) continue;
     if (start >= passed_over_until_.try_emplace(id, start).first->second)
-      asked[id] = std::async(std::launch::async, ask_one, &node);
+      asked[id] = std::async(std::launch::async | std::launch::deferred, ask_one, &node);
   }
   NeighboursAnswers answers;
   for (auto& [id, answer] : asked) {

@@ -37,7 +37,7 @@ bool Registration::step(const Resources& resources, MonoTime now, const Ask& ask
     if (!make_request(resources, now, ask)) return false;
     failure_.clear();
     retry_interval_ = kRetryInterval;
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     failure_ = error.what();
     retry_due_ = now + retry_interval_;
     retry_interval_ = std::min(2 * retry_interval_, kLongestRetryInterval);

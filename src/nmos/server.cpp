@@ -5,6 +5,7 @@
 #include <charconv>
 #include <deque>
 
+#include "io/fail_alone.h"
 #include "io/http_client.h"
 #include "io/http_server.h"
 #include "io/tcp.h"
@@ -15,6 +16,7 @@
 #include "show/hosts.h"
 #include "show/private_file.h"
 #include "show/provisional.h"
+#include "show/read_failure.h"
 #include "show/setting.h"
 
 namespace framelock::nmos {
@@ -139,7 +141,7 @@ class Server::Parts final : private http::Handler {
     std::error_code error;
     if (!std::filesystem::exists(config_.store, error)) return;
     try {
-      bay_.restore(read_text_file(config_.store));
+      bay_.restore(read_patiently([this] { return read_text_file(config_.store); }));
     } catch (const std::runtime_error& cause) {
       const std::string aside = config_.store.string() + ".unreadable";
       std::filesystem::rename(config_.store, aside, error);
@@ -174,9 +176,12 @@ class Server::Parts final : private http::Handler {
   }
 
   void make_next_change(std::span<const SentStream> elsewhere) {
-    const auto [request, reply] = std::move(changes_.front());
+    const http::Request request = std::move(changes_.front().first);
+    const http::Reply reply = std::move(changes_.front().second);
     changes_.pop_front();
-    http::Response response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere);
+    http::Response response = http::failure_response();
+    run_or_fail_alone(
+        [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });
     ask_twin_soon(has_news_, kWithNews);
     poll();
     reply(std::move(response));
@@ -309,7 +314,7 @@ class Server::Parts final : private http::Handler {
       return http::fetch(found_registry_, request, kUnregisterTime);
     };
     std::exchange(registration_, {}).withdraw(ask, [&] { return platform_.now() > late; });
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     spdlog::warn("the NMOS registry could not be told of the stop: {}", error.what());
   }
 
@@ -330,7 +335,7 @@ class Server::Parts final : private http::Handler {
       std::string record =
           http::fetch({twin.ip_string(), twin.port}, {"GET", kRecordPath + query}, wait).body;
       thread_.post([this, record = std::move(record)] { follow_twin(record); });
-    } catch (const std::runtime_error& error) {
+    } catch (const std::exception& error) {
       twin_trouble_.publish(error.what());
     }
   }
@@ -339,8 +344,8 @@ class Server::Parts final : private http::Handler {
     try {
       bay_.follow(record, platform_.wall());
       twin_trouble_.publish({});
-    } catch (const Refusal& refusal) {
-      twin_trouble_.publish(refusal.what());
+    } catch (const std::exception& error) {
+      twin_trouble_.publish(error.what());
     }
     poll();
   }

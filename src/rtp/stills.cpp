@@ -89,7 +89,7 @@ void make(const Show& show, const PictureToMake& picture, const Stills& before, 
   try {
     const GrainPtr made = grain_of(show, make_picture(*picture.still, picture.format, picture.most_bytes));
     for (const Id output : picture.outputs) stills.pictures[{output, source}] = made;
-  } catch (const InputError& error) {
+  } catch (const std::exception& error) {
     stills.faults[source] = error.what();
     for (const Id output : picture.outputs) {
       const GrainPtr* kept = lookup(before.pictures, std::pair(output, source));

@@ -21,11 +21,16 @@ struct Question {
   bool is_open() const { return answer.valid() && answer.wait_for(0s) != std::future_status::ready; }
 
   /// Nothing can interrupt the C library's look-up, so nobody waits for its thread.
-  void ask(const std::string& name) {
+  void ask(const std::string& name) try {
     std::packaged_task<NameAnswer()> task([name] { return ask_system(name); });
     asked = Clock::now();
     answer = task.get_future();
     std::thread(std::move(task)).detach();
+  } catch (const std::system_error&) {
+    // No thread can be started, which is as if the name server had not answered.
+    std::promise<NameAnswer> none;
+    none.set_value(std::nullopt);
+    answer = none.get_future();
   }
 };
 

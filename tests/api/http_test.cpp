@@ -5,6 +5,7 @@
 #include <random>
 
 #include "drill/operators/websocket_client.h"
+#include "io/byte_server.h"
 #include "io/descriptor.h"
 #include "io/http_server.h"
 #include "io/udp.h"
@@ -24,17 +25,21 @@ class HttpServer : public testing::Test, public Handler {
 
   void handle(const Request& request, Reply reply) override {
     if (request.target == "/") return reply(Response{.body = "served"});
+    if (request.target == "/large") return reply(Response{.body = std::to_string(request.body.size())});
+    if (request.target == "/throw") throw std::logic_error("nobody expected this");
     if (request.target.starts_with("/parts")) {
       const Response last{request.target == "/parts" ? 200U : 503U, {}, "two"};
       return reply(Response{.body = "one,", .rest = [last](const auto& take) { take(last); }});
     }
-    reply(
-        Upgrade{"", [this](const std::shared_ptr<Socket>& socket) {
-                  on_open(*socket);
-                  return SocketEvents{[](const auto&) {}, [this](const auto& why) { closed.set_value(why); }};
-                }});
+    reply(Upgrade{"", [this](const std::shared_ptr<Socket>& socket) {
+                    on_open(*socket);
+                    return SocketEvents{on_message, [this](const auto& why) { closed.set_value(why); }};
+                  }});
   }
   bool knows(const Request& request) const override { return !request.header("authorization").empty(); }
+  std::size_t body_limit(const Request& request) const override {
+    return (request.target == "/large" ? 4 : 1) * kMaxBodyBytes;
+  }
   void count_refusal(std::string_view /*cause*/) override { ++refusals; }
 
   Remote remote() const { return {address.ip_string(), address.port}; }
@@ -47,6 +52,7 @@ class HttpServer : public testing::Test, public Handler {
 
   Address address{.ip = {127}, .port = 8080};
   std::function<void(Socket&)> on_open;
+  std::function<void(const std::string&)> on_message = [](const auto&) {};
   std::promise<std::string> closed;
   std::atomic<int> refusals = 0;
   ServiceThread thread;
@@ -157,6 +163,80 @@ TEST_F(HttpServer, AClientThatDoesNotReadIsDropped) {
     for (int count = 0; count < 64; ++count) socket->send(megabyte);
   });
   EXPECT_EQ(closed.get_future().get(), "the peer reads too slowly");
+}
+
+const std::string kChunked = "Transfer-Encoding: chunked\r\n\r\n";
+const std::string kLongTrailer = kChunked + "0\r\nX: " + std::string(70'000, 'a') + "\r\n\r\n";
+
+TEST_F(HttpServer, ALongTrailerIsRefusedAsALongHeaderIs) {
+  EXPECT_TRUE(
+      say(connect_and_idle(), "GET / HTTP/1.1\r\nHost: a\r\n" + kLongTrailer).starts_with("HTTP/1.1 431"));
+  EXPECT_EQ(fetch(remote(), {.target = "/"}, 1min).body, "served");
+}
+
+TEST_F(HttpServer, ALongTrailerInAnAnswerFailsLikeAnyBadAnswer) {
+  ServiceThread far;
+  serve_bytes(far, address.plus(1), [](ByteStream& stream) {
+    stream.on_bytes = [&stream](Bytes, ArrivedAt) {
+      const std::string answer = "HTTP/1.1 200 OK\r\n" + kLongTrailer;
+      stream.send(Buffer(answer.begin(), answer.end()));
+    };
+    stream.on_close = [] {};
+    return true;
+  });
+  far.start();
+  EXPECT_THROW(fetch({address.ip_string(), address.plus(1).port}, {.target = "/"}, 1min), std::runtime_error);
+}
+
+TEST_F(HttpServer, ABodyInChunksHasTheLimitOfItsTarget) {
+  const std::string rest =
+      " HTTP/1.1\r\nHost: a\r\n" + kChunked + "50000\r\n" + std::string(0x50000, 'a') + "\r\n0\r\n\r\n";
+  EXPECT_TRUE(say(connect_and_idle(), "POST /large" + rest).ends_with(std::to_string(0x50000)));
+  EXPECT_TRUE(say(connect_and_idle(), "POST /" + rest.substr(0, 100)).starts_with("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServer, ARequestWhoseHandlerThrowsIsAnswered) {
+  EXPECT_EQ(fetch(remote(), {.target = "/throw"}, 1min).status, 500);
+}
+
+TEST_F(HttpServer, AMessageWhoseHandlerThrowsClosesItsSocketInGoodOrder) {
+  on_open = [](Socket&) {};
+  on_message = [](const auto&) { throw std::logic_error("nobody expected this"); };
+  {
+    const Descriptor client = connect_and_idle();
+    say(client,
+        "GET /socket HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+        "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n");
+    EXPECT_TRUE(say(client, "\x81\x81maskx").ends_with("could not be dealt with"));
+  }
+  EXPECT_EQ(closed.get_future().wait_for(1min), std::future_status::ready);
+}
+
+TEST_F(HttpServer, AThrowEndsOnePlainConnectionAndNotTheListener) {
+  ServiceThread far;
+  serve_bytes(far, address.plus(1), [this, is_first = true](ByteStream& stream) mutable {
+    if (std::exchange(is_first, false)) throw std::logic_error("nobody expected this");
+    stream.on_bytes = [](Bytes, ArrivedAt) { throw std::logic_error("nor this"); };
+    stream.on_close = [this] { closed.set_value(""); };
+    return true;
+  });
+  far.start();
+  for (int call = 0; call < 2; ++call)
+    EXPECT_THROW(fetch({address.ip_string(), address.plus(1).port}, {.target = "/"}, 1min),
+                 std::runtime_error);
+  EXPECT_EQ(closed.get_future().wait_for(20s), std::future_status::ready);
+}
+
+TEST(ServiceThread, AJobThatThrowsFailsAlone) {
+  std::promise<void> third;
+  ServiceThread thread;
+  thread.post([] { throw std::length_error("nobody expected this"); });
+  thread.every(1ms, [&third, turn = 0]() mutable {
+    if (++turn < 3) throw std::length_error("nor this");
+    if (turn == 3) third.set_value();
+  });
+  thread.start();
+  EXPECT_EQ(third.get_future().wait_for(1min), std::future_status::ready);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "desk/api/files.h"
 #include "desk/api/reports.h"
+#include "io/fail_alone.h"
 
 namespace framelock {
 namespace {
@@ -200,7 +201,9 @@ void Api::open_socket(const Call& call) {
 
 void Api::render(std::function<http::Response()> make, http::Reply reply) {
   clerk_.post([this, make = std::move(make), reply = std::move(reply)] {
-    context_.thread.post([reply, response = make()]() mutable { reply(std::move(response)); });
+    http::Response made;
+    if (!run_or_fail_alone([&] { made = make(); })) made = http::failure_response();
+    context_.thread.post([reply, response = std::move(made)]() mutable { reply(std::move(response)); });
   });
 }
 
