@@ -7,6 +7,7 @@
 #include "migration/pages.h"
 #include "show/input_error.h"
 #include "show/private_file.h"
+#include "show/read_failure.h"
 #include "show/setting.h"
 #include "wire/codec.h"
 
@@ -60,6 +61,8 @@ PageBook PageFolder::read(const std::string& file) const {
   if (!fs::exists(folder_ / file)) return {};
   try {
     return read_book(folder_ / file);
+  } catch (const ReadFailure&) {
+    throw;
   } catch (const InputError& error) {
     spdlog::warn("{}", error.what());
     return {};

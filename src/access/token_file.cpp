@@ -17,6 +17,7 @@
 #include "show/bundle_file.h"
 #include "show/input_error.h"
 #include "show/private_file.h"
+#include "show/read_failure.h"
 #include "show/secrets.h"
 #include "wire/codec.h"
 
@@ -189,7 +190,7 @@ TokenTable read_token_copy(const Show& show, const NodeConfig& node) {
     const fs::path& file = entry.path();
     if (!file.filename().string().starts_with(kCopyPrefix) || file.extension() != ".json") continue;
     try {
-      TokenTable copy = read_any(file).shared;
+      TokenTable copy = read_patiently([&] { return read_any(file).shared; });
       // Another show's tokens open nothing here, but a withdrawal always holds.
       if (std::ranges::none_of(marks, [&](const std::string& mark) { return file == copy_file(node, mark); }))
         copy.grants.clear();

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "show/private_file.h"
+#include "show/read_failure.h"
 
 namespace framelock {
 namespace {
@@ -22,7 +24,52 @@ sqlite3_file* file_of(sqlite3* database, int operation) {
   return file != nullptr && file->pMethods != nullptr ? file : nullptr;
 }
 
+/// SQLite reports a read that the disk refused as damage, or as a finding of its integrity check. So its
+/// files are opened through a layer that notes the refusal here, for the `check` that follows.
+thread_local int read_error = 0;
+
+/// SQLite's own, but for `xRead`.
+struct WatchedMethods : sqlite3_io_methods {
+  decltype(xRead) read = nullptr;
+};
+
+int watched_read(sqlite3_file* file, void* bytes, int count, sqlite3_int64 offset) {
+  const int result = static_cast<const WatchedMethods*>(file->pMethods)->read(file, bytes, count, offset);
+  if (result != SQLITE_OK && result != SQLITE_IOERR_SHORT_READ)
+    file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &read_error);
+  return result;
+}
+
+/// A file's methods are kept in the room behind what SQLite's own layer keeps of it.
+int watched_open(sqlite3_vfs* /*layer*/, const char* name, sqlite3_file* file, int flags, int* flags_out) {
+  sqlite3_vfs* system = sqlite3_vfs_find(nullptr);
+  const int result = system->xOpen(system, name, file, flags, flags_out);
+  if (result != SQLITE_OK) return result;
+  auto* methods = new (reinterpret_cast<char*>(file) + system->szOsFile)
+      WatchedMethods{*file->pMethods, file->pMethods->xRead};
+  methods->xRead = watched_read;
+  file->pMethods = methods;
+  return result;
+}
+
+const char* watching_layer() {
+  static sqlite3_vfs layer;
+  static const char* const name = [] {
+    layer = *sqlite3_vfs_find(nullptr);
+    layer.zName = "watched";
+    layer.szOsFile += sizeof(WatchedMethods);
+    layer.xOpen = watched_open;
+    sqlite3_vfs_register(&layer, 0);
+    return layer.zName;
+  }();
+  return name;
+}
+
 int check(sqlite3* database, int result) {
+  const int refusal = std::exchange(read_error, 0);
+  // A commit that has ended well stands, though the checkpoint after it could not read.
+  if (refusal != 0 && result != SQLITE_OK && result != SQLITE_DONE)
+    throw ReadFailure("it cannot be read: " + std::generic_category().message(refusal));
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
   // In a fixed statement, a plain error means that the schema is damaged. Whoever makes one from a request
   // must confirm the damage.
@@ -74,8 +121,9 @@ void Statement::bind(int place, Bytes bytes) {
 
 Database::Database(const std::filesystem::path& path) : database_(nullptr, sqlite3_close) {
   sqlite3* opened = nullptr;
-  const int result = sqlite3_open_v2(
-      path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int result =
+      sqlite3_open_v2(path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
+                      watching_layer());
   database_.reset(opened);
   check(opened, result);
   // The cache is enough for a commit. SQLite's own 2 MB would fill with pages that the kernel has too.

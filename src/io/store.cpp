@@ -8,6 +8,7 @@
 #include "io/copy_marker.h"
 #include "io/cores.h"
 #include "io/priority.h"
+#include "show/read_failure.h"
 
 namespace framelock {
 namespace {
@@ -35,9 +36,16 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
       lock_(lock_directory(directory)) {
   const std::filesystem::path as_run_folder = directory / "as-run";
   try {
-    file_.emplace(path_).migrate(show, as_run_folder);
-    saved_records_ = file_->read_named();
-    contents_ = file_->read();
+    read_patiently([&] {
+      file_.emplace(path_).migrate(show, as_run_folder);
+      saved_records_ = file_->read_named();
+      contents_ = file_->read();
+    });
+  } catch (const ReadFailure& error) {
+    throw std::runtime_error(
+        fmt::format("{}: {}. The file is left as it is. If the disk cannot be mended, give the router an "
+                    "empty store, and it will rejoin from its peers",
+                    path_.string(), error.what()));
   } catch (const CorruptStore& error) {
     saved_records_ = {};
     set_aside(error);

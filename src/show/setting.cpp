@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "show/hosts.h"
+#include "show/read_failure.h"
 
 namespace framelock {
 namespace {
@@ -135,17 +136,19 @@ FlatSettings flatten_order(std::string_view text) {
   return order;
 }
 
-std::string read_text_file(const std::filesystem::path& file) {
-  std::error_code error;
-  const std::uintmax_t size = std::filesystem::file_size(file, error);
-  if (error) throw InputError(fmt::format("{}: {}", file.string(), error.message()));
-  if (size > kMaxFileBytes) {
+std::string read_text_file(const std::filesystem::path& file) try {
+  if (std::filesystem::file_size(file) > kMaxFileBytes) {
     throw InputError(
         fmt::format("{}: is larger than the limit of {} MiB", file.string(), kMaxFileBytes >> 20));
   }
   std::ifstream stream(file, std::ios::binary);
-  if (!stream) throw InputError(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
+  if (!stream) throw std::system_error(errno, std::generic_category());
   return {std::istreambuf_iterator<char>(stream), {}};
+} catch (const std::system_error& error) {
+  constexpr std::array kOfThePath{ENOENT, ENOTDIR, EISDIR, ENOTSUP, EACCES, ELOOP, ENAMETOOLONG};
+  const std::string text = fmt::format("{}: {}", file.string(), error.code().message());
+  if (std::ranges::count(kOfThePath, error.code().value()) > 0) throw InputError(text);
+  throw ReadFailure(text);
 }
 
 struct Setting::File {
