@@ -19,6 +19,7 @@ struct HandOffOptions {
   std::filesystem::path sdp;
   std::string url;
   std::string listen = "127.0.0.1";
+  std::string output;
   std::string video;
   std::string video_rate = "12M";
   std::filesystem::path passphrase_file;
@@ -63,7 +64,8 @@ class HandOffProcess {
     hand_off::SdpFile sdp(options_.sdp, listen_);
     const hand_off::Streams& streams = sdp.streams();
     hand_off::Courier courier(streams, order_of(options_, streams));
-    const hand_off::Intake intake(streams, listen_, std::bind_front(&hand_off::Courier::post, &courier));
+    const hand_off::Intake intake(streams, options_.output, listen_,
+                                  std::bind_front(&hand_off::Courier::post, &courier));
     while (!sdp.has_changed()) {
       hand_off::Readings readings = courier.readings();
       readings.patched_frames = intake.patched_frames();
@@ -128,6 +130,8 @@ void add_hand_off(CLI::App& app) {
   command->add_option("--passphrase-file", options->passphrase_file,
                       "A file whose first line is the passphrase");
   command->add_flag("--supervised", options->is_supervised, "A node runs it, and reads its status")
+      ->group("");
+  command->add_option("--output", options->output, "The first name of the only output that it takes")
       ->group("");
   command->callback([options] { run_hand_off(*options); });
 }

@@ -16,6 +16,7 @@ constexpr unsigned kSecondsToFinish = 10;
 struct RecordOptions {
   std::filesystem::path sdp;
   std::string listen;
+  std::string output;
   recorder::Folder::Settings folder;
 };
 
@@ -27,7 +28,7 @@ bool record_until_changed(const RecordOptions& options, const sigset_t& signals)
   const Rate rate = sdp.streams().rate;
   recorder::Folder folder(sdp.streams(), options.folder);
   recorder::Spooler spooler(clock.now(), rate, folder);
-  const hand_off::Intake intake(sdp.streams(), listen, [&](hand_off::Frame frame) {
+  const hand_off::Intake intake(sdp.streams(), options.output, listen, [&](hand_off::Frame frame) {
     const FrameNumber number = recorder::frame_stamped(rate, frame.timestamp, clock.wall());
     spooler.post(clock.now(), number, std::move(frame));
   });
@@ -65,6 +66,7 @@ void add_record(CLI::App& app) {
   command->add_option("sdp", options->sdp)->required();
   command->add_option("folder", options->folder.path)->required();
   command->add_option("--listen", options->listen)->required();
+  command->add_option("--output", options->output)->required();
   command->add_option("--source", options->folder.source)->required();
   command->add_option("--keep-free-gb", options->folder.keep_free_gb);
   command

@@ -1,9 +1,12 @@
 #include "hand_off/framer.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "rtp/media_clock.h"
+#include "rtp/output.h"
 
 namespace framelock::hand_off {
 namespace {
@@ -32,7 +35,7 @@ std::size_t fill(Buffer& sound, std::int64_t first, std::int64_t sample_bytes,
 
 }  // namespace
 
-Framer::Framer(Streams streams, std::function<void(Frame)> sink)
+Framer::Framer(Streams streams, const std::string& output, std::function<void(Frame)> sink)
     : streams_(std::move(streams)), period_(period_of(streams_.rate)), sink_(std::move(sink)) {
   const Duration period = streams_.rate.period();
   for (std::size_t layer = 0; layer < streams_.layers.size(); ++layer) {
@@ -43,10 +46,12 @@ Framer::Framer(Streams streams, std::function<void(Frame)> sink)
                       {period, rtp::kTicksPerSecond, assemble},
                       rtp::Assembler(streams_.layers[layer].format.encoding, period, 0,
                                      std::bind_front(&Framer::take_field, this, layer))});
+    if (!output.empty()) lanes_.back().ssrc = rtp::ssrc_of(output, layer);
   }
   for (std::size_t level = 0; level < streams_.sounds.size(); ++level) {
     lanes_.push_back({{kSender, kSender, false},
                       {period, kSampleRate, std::bind_front(&Framer::take_samples, this, level)}});
+    if (!output.empty()) lanes_.back().ssrc = rtp::ssrc_of(fmt::format("{}/sound{}", output, level + 1), 0);
   }
 }
 
@@ -54,6 +59,7 @@ void Framer::receive(MonoTime arrival, std::size_t stream, std::size_t leg, Byte
   const auto packet = rtp::Packet::parse(datagram);
   if (!packet || packet->is_rtcp()) return;
   Lane& lane = lanes_.at(stream);
+  if (lane.ssrc && packet->ssrc != lane.ssrc) return;
   lane.aligner.add(arrival, leg, *packet, lane.merger.is_first_copy(kSender, *packet));
 }
 

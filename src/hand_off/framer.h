@@ -20,7 +20,9 @@ class Framer {
   /// A timestamp that is further than this from where it was expected has jumped.
   static constexpr Ticks kLongestStep = kTicksPerSecond;
 
-  Framer(Streams streams, std::function<void(Frame)> sink);
+  /// If `output` gives an output's first name, other outputs' packets are passed over. They come when a new
+  /// version of the show gives these ports to another.
+  Framer(Streams streams, const std::string& output, std::function<void(Frame)> sink);
   Framer(const Framer&) = delete;
   Framer& operator=(const Framer&) = delete;
 
@@ -37,8 +39,9 @@ class Framer {
     rtp::LegMerger merger;
     rtp::LegAligner aligner;
     std::optional<rtp::Assembler> assembler;  ///< A layer's.
-    std::optional<std::uint32_t> offset;      ///< From its timestamps, in Ticks, to the frames' time.
-    std::optional<Ticks> start;               ///< Of what has come whole.
+    std::optional<std::uint32_t> ssrc;
+    std::optional<std::uint32_t> offset;  ///< From its timestamps, in Ticks, to the frames' time.
+    std::optional<Ticks> start;           ///< Of what has come whole.
     Ticks end = 0;
     Buffer first_field;
     Ticks first_field_time = 0;

@@ -14,8 +14,9 @@ constexpr int kBufferBytes = 16 << 20;
 
 }  // namespace
 
-Intake::Intake(const Streams& streams, const Address& listen, std::function<void(Frame)> sink)
-    : framer_(streams, std::move(sink)) {
+Intake::Intake(const Streams& streams, const std::string& output, const Address& listen,
+               std::function<void(Frame)> sink)
+    : framer_(streams, output, std::move(sink)) {
   std::size_t stream = 0;
   const auto open = [&](const std::vector<Address>& legs) {
     for (std::size_t number = 0; const Address& to : legs) {

@@ -10,7 +10,9 @@ namespace framelock::hand_off {
 class Intake {
  public:
   /// Groups are joined on the interface that has `listen`. Throws std::system_error if a port is taken.
-  Intake(const Streams& streams, const Address& listen, std::function<void(Frame)> sink);
+  /// `output` is as for the Framer.
+  Intake(const Streams& streams, const std::string& output, const Address& listen,
+         std::function<void(Frame)> sink);
 
   /// Any thread may ask.
   std::uint64_t patched_frames() const { return patched_frames_; }

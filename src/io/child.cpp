@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <mutex>
 #include <thread>
 
 #include "io/descriptor.h"
@@ -14,6 +15,14 @@ namespace framelock {
 namespace {
 
 constexpr int kCannotRun = 127;
+
+std::mutex abandoned_mutex;
+std::vector<pid_t> abandoned;
+
+void reap_abandoned() {
+  const std::scoped_lock lock(abandoned_mutex);
+  std::erase_if(abandoned, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
+}
 
 /// Runs between vfork and exec, in the parent's memory: so nothing but system calls.
 [[noreturn]] void become(const Child::Wiring& wiring, char* const* arguments, pid_t parent) {
@@ -53,6 +62,7 @@ Child::Child(const std::vector<std::string>& command, const std::filesystem::pat
 Child::Child(const Wiring& wiring, const std::vector<std::string>& command) { start(wiring, command); }
 
 void Child::start(const Wiring& wiring, std::vector<std::string> words) {
+  reap_abandoned();
   std::vector<char*> arguments;
   arguments.reserve(words.size() + 1);
   for (std::string& word : words) arguments.push_back(word.data());
@@ -92,6 +102,14 @@ int Child::stop(Duration patience) {
   if (!wait(patience)) signal(SIGKILL);
   reap(0);
   return status_.value_or(kCannotRun);
+}
+
+void Child::abandon() {
+  signal(SIGKILL);
+  if (status_) return;
+  status_ = 128 + SIGKILL;
+  const std::scoped_lock lock(abandoned_mutex);
+  abandoned.push_back(pid_);
 }
 
 }  // namespace framelock

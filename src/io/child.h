@@ -44,6 +44,9 @@ class Child {
   std::optional<int> wait(Duration patience);
   /// Sends SIGTERM, and SIGKILL if it is still running after `patience`. Returns the status.
   int stop(Duration patience = 3s);
+  /// Kills it, and does not wait, here or in the destructor: a process cannot end while it is inside a write
+  /// to a hung disk. A later child's start reaps it.
+  void abandon();
 
  private:
   void start(const Wiring& wiring, std::vector<std::string> words);

@@ -5,11 +5,11 @@
 namespace framelock::sidecar {
 namespace {
 
-std::vector<std::string> command_of(const HandOff& hand_off) {
+std::vector<std::string> command_of(const Output& output, const HandOff& hand_off) {
   std::vector<std::string> command{"framelock", "hand-off", "--supervised", "--listen",
                                    hand_off.listen.ip_string()};
   const auto add = [&](std::initializer_list<std::string> words) { command.insert(command.end(), words); };
-  add({"--video", hand_off.is_untouched ? "jpeg-xs" : "h264"});
+  add({"--output=" + output.first_name, "--video", hand_off.is_untouched ? "jpeg-xs" : "h264"});
   if (!hand_off.is_untouched) add({"--video-rate", fmt::format("{:.0f}k", hand_off.mbps * 1000)});
   if (!hand_off.passphrase_file.empty()) add({"--passphrase-file", hand_off.passphrase_file});
   // Neither can pass for an option: one begins with "/", and the other with "srt://".
@@ -31,10 +31,11 @@ std::vector<std::string> command_of(const Show& show, const Camera& camera, cons
   return command;
 }
 
-std::vector<std::string> command_of(const RecorderConfig& recorder) {
+std::vector<std::string> command_of(const Output& output, const RecorderConfig& recorder) {
   return {"framelock",
           "record",
           "--listen=" + recorder.listen.ip_string(),
+          "--output=" + output.first_name,
           "--source=" + recorder.source,
           fmt::format("--file-minutes={}", recorder.file_length / 1min),
           fmt::format("--keep-free-gb={}", recorder.keep_free_gb),
@@ -48,11 +49,11 @@ std::vector<Job> jobs_of(const Show& show, Id node) {
   std::vector<Job> jobs;
   for (const auto& [id, output] : show.outputs) {
     for (const HandOff& hand_off : output.hand_offs) {
-      if (hand_off.receiver == node) jobs.push_back({hand_off.name, command_of(hand_off)});
+      if (hand_off.receiver == node) jobs.push_back({hand_off.name, command_of(output, hand_off)});
     }
     for (const RecorderConfig& recorder : output.recorders) {
       if (recorder.receiver == node)
-        jobs.push_back({recorder.name, command_of(recorder), Job::Kind::kRecorder});
+        jobs.push_back({recorder.name, command_of(output, recorder), Job::Kind::kRecorder});
     }
   }
   for (const auto& [id, camera] : show.cameras) {

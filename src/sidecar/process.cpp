@@ -5,8 +5,10 @@
 #include <sys/socket.h>
 
 #include <csignal>
+#include <thread>
 
 #include "io/child_pipe.h"
+#include "io/platform.h"
 #include "wire/codec.h"
 
 namespace framelock::sidecar {
@@ -33,11 +35,13 @@ void tell_supervisor(const Status& status) {
 }
 
 Process::~Process() {
-  if (child_) child_->stop(kTimeToHangUp);
+  if (child_) child_->abandon();
 }
 
 void Process::poll(MonoTime now, const std::string& name, Status& status) {
-  if (child_) {
+  if (is_killed_ && child_ && child_->status()) child_.reset();
+  // Nothing is started beside one that lingers: the next would hang on the same disk.
+  if (child_ && !is_killed_) {
     const std::optional<int> end = child_->status();
     read_reports(now);
     read_log(name);
@@ -51,7 +55,7 @@ void Process::poll(MonoTime now, const std::string& name, Status& status) {
       trouble_.clear();
       pause_ = kFirstPause;
     }
-  } else if (now >= start_due_) {
+  } else if (!child_ && now >= start_due_) {
     try {
       start(now);
     } catch (const std::system_error& error) {
@@ -68,17 +72,19 @@ void Process::poll(MonoTime now, const std::string& name, Status& status) {
   if (!trouble_.empty()) {
     status.alarm("sidecar_down", name,
                  fmt::format("The process of {} {}. It {} started again.", name, trouble_,
-                             child_ ? "has been" : "will be"));
+                             child_ && !is_killed_ ? "has been" : "will be"));
   }
 }
 
 bool Process::retire(MonoTime now) {
-  if (!child_) return true;
+  if (!child_ || is_killed_) return true;
   if (!retired_at_) {
     retired_at_ = now;
     child_->signal(SIGTERM);
+    child_->signal(SIGCONT);
   }
-  if (now - *retired_at_ > kTimeToHangUp) child_->signal(SIGKILL);
+  is_killed_ = now - *retired_at_ > kTimeToHangUp;
+  if (is_killed_) child_->signal(SIGKILL);
   return child_->status().has_value();
 }
 
@@ -86,6 +92,7 @@ void Process::start(MonoTime now) {
   ChildPipe reports(SOCK_SEQPACKET);
   ChildPipe log(SOCK_STREAM);
   child_.emplace(Child::Wiring{{-1, reports.far.get(), log.far.get()}, program_}, command_);
+  is_killed_ = false;
   reports_ = std::move(reports.near);
   log_ = std::move(log.near);
   started_at_ = heard_at_ = now;
@@ -117,13 +124,22 @@ void Process::read_log(const std::string& name) {
 
 void Process::note_end(MonoTime now, const std::string& name, std::string cause) {
   spdlog::error("the process of {} {}", name, cause);
-  child_.reset();
+  if (child_) child_->signal(SIGKILL);
+  is_killed_ = true;
   report_ = {};
   last_line_.clear();
   unfinished_line_.clear();
   trouble_ = std::move(cause);
   start_due_ = now + std::exchange(pause_, std::min(2 * pause_, kLongestPause));
   ++restarts_;
+}
+
+void stop_all(std::vector<std::unique_ptr<Process>> processes) {
+  for (;;) {
+    std::erase_if(processes, [](const auto& process) { return process->retire(real_platform().now()); });
+    if (processes.empty()) return;
+    std::this_thread::sleep_for(10ms);
+  }
 }
 
 }  // namespace framelock::sidecar

@@ -24,12 +24,13 @@ class Process {
   /// The default `program` is the node's very own, even if its file has since been replaced.
   explicit Process(std::vector<std::string> command, std::string program = "/proc/self/exe")
       : command_(std::move(command)), program_(std::move(program)) {}
+  /// Kills it, and waits for nothing.
   ~Process();
 
   /// Starts it, hears it and restarts it, without waiting for anything. Adds how it is to `status`.
   void poll(MonoTime now, const std::string& name, Status& status);
   bool has_begun() const { return child_ || restarts_ > 0; }
-  /// In place of `poll`, once it is no longer wanted. True when it has ended.
+  /// In place of `poll`, once it is no longer wanted. True when it has ended, or has outlasted being killed.
   bool retire(MonoTime now);
 
  private:
@@ -41,6 +42,7 @@ class Process {
   std::vector<std::string> command_;
   std::string program_;
   std::optional<Child> child_;
+  bool is_killed_ = false;  ///< It may still linger, inside a write to a hung disk.
   Descriptor reports_;
   Descriptor log_;
   std::string unfinished_line_;
@@ -54,5 +56,8 @@ class Process {
   std::string trouble_;  ///< Why it last ended, until it counts as mended.
   std::uint64_t restarts_ = 0;
 };
+
+/// For a node that stops. They share one `kTimeToHangUp`.
+void stop_all(std::vector<std::unique_ptr<Process>> processes);
 
 }  // namespace framelock::sidecar

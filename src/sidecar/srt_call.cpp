@@ -53,6 +53,8 @@ void set_options(SRTSOCKET socket, const SrtUrl& url) {
         ? set(socket, option, value)
         : set(socket, option, static_cast<int>(std::clamp<std::int64_t>(value, -1, INT32_MAX)));
   }
+  // Whatever the URL says: without this, a far end that has no passphrase is let in.
+  if (!url.passphrase.empty()) set(socket, SRTO_ENFORCEDENCRYPTION, true);
 }
 
 using Addresses = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
@@ -65,12 +67,18 @@ Addresses look_up(const SrtUrl& url) {
   return {found, freeaddrinfo};
 }
 
-void rest(const std::stop_token& stop) {
-  if (stop.stop_requested()) throw std::runtime_error("it was told to stop");
+std::string first_line_of(const std::filesystem::path& file) {
+  const std::string text = read_private_file(file);
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
+void rest(const std::function<void()>& keep_waiting) {
+  keep_waiting();
   std::this_thread::sleep_for(kLookEvery);
 }
 
-void call(SRTSOCKET socket, const SrtUrl& url, const addrinfo& far, const std::stop_token& stop) {
+void call(SRTSOCKET socket, const SrtUrl& url, const addrinfo& far,
+          const std::function<void()>& keep_waiting) {
   const auto length = static_cast<int>(far.ai_addrlen);
   if (url.mode == SrtUrl::Mode::kRendezvous) {
     const sockaddr_storage own = to_sockaddr({.port = url.port, .v6 = far.ai_family == AF_INET6});
@@ -79,7 +87,7 @@ void call(SRTSOCKET socket, const SrtUrl& url, const addrinfo& far, const std::s
           fmt::format("cannot use port {}", url.port));
   }
   check(srt_connect(socket, far.ai_addr, length), "cannot call " + url.place());
-  while (srt_getsockstate(socket) == SRTS_CONNECTING) rest(stop);
+  while (srt_getsockstate(socket) == SRTS_CONNECTING) rest(keep_waiting);
   if (srt_getsockstate(socket) == SRTS_CONNECTED) return;
   const int reason = srt_getrejectreason(socket);
   throw std::runtime_error(
@@ -102,7 +110,7 @@ SrtCall::Socket::~Socket() {
   if (id != SRT_INVALID_SOCK) srt_close(id);
 }
 
-SrtCall::SrtCall(const SrtUrl& url, const std::stop_token& stop) : peer_(url.place()) {
+SrtCall::SrtCall(const SrtUrl& url, const std::function<void()>& keep_waiting) : peer_(url.place()) {
   const Addresses address = look_up(url);
   check(socket_.id = srt_create_socket(), "cannot make an SRT socket");
   set_options(socket_.id, url);
@@ -117,11 +125,12 @@ SrtCall::SrtCall(const SrtUrl& url, const std::stop_token& stop) : peer_(url.pla
     int length = sizeof caller;
     while ((socket_.id = srt_accept(listener.id, reinterpret_cast<sockaddr*>(&caller), &length)) ==
            SRT_INVALID_SOCK)
-      rest(stop);
+      rest(keep_waiting);
     peer_ = from_sockaddr(caller).to_string();
   } else {
-    call(socket_.id, url, *address, stop);
+    call(socket_.id, url, *address, keep_waiting);
   }
+  keep_waiting();
   const auto size = url.numbers.find(SRTO_PAYLOADSIZE);
   packet_bytes_ = size != url.numbers.end() && size->second > 0 ? size->second : SRT_LIVE_DEF_PLSIZE;
 }
@@ -152,13 +161,14 @@ void SrtCall::receive(Buffer& bytes) const {
 std::unique_ptr<SrtCall> make_call(SrtUrl url, const std::filesystem::path& passphrase_file,
                                    const std::stop_token& stop,
                                    const std::function<void(std::string)>& say) try {
-  if (!passphrase_file.empty()) {
-    const std::string text = read_private_file(passphrase_file);
-    url.set_passphrase(text.substr(0, text.find_first_of("\r\n")));
-  }
+  if (!passphrase_file.empty()) url.set_passphrase(first_line_of(passphrase_file));
   if (url.mode == SrtUrl::Mode::kListener)
     say(fmt::format("nobody {}calls {}", url.passphrase.empty() ? "" : "with its passphrase ", url.place()));
-  return std::make_unique<SrtCall>(url, stop);
+  return std::make_unique<SrtCall>(url, [&] {
+    if (stop.stop_requested()) throw std::runtime_error("it was told to stop");
+    if (!passphrase_file.empty() && first_line_of(passphrase_file) != url.passphrase)
+      throw std::runtime_error("its passphrase has just been changed");
+  });
 } catch (const std::exception& error) {
   say(error.what());
   return nullptr;

@@ -32,8 +32,8 @@ class SrtCall {
   };
 
   /// Calls once, or listens until it is called. Throws std::runtime_error, with the cause, if there is then
-  /// no call, as when it is told to stop.
-  SrtCall(const SrtUrl& url, const std::stop_token& stop);
+  /// no call, as when `keep_waiting` throws. That is asked all the while, and once more of the finished call.
+  SrtCall(const SrtUrl& url, const std::function<void()>& keep_waiting);
 
   const std::string& peer() const { return peer_; }
   bool is_up() const;
@@ -62,7 +62,8 @@ class SrtCall {
 };
 
 /// Null if there is then no call, and `say` has been told why. It is also told when a listener begins to
-/// wait. The passphrase is the file's first line, if a file is named.
+/// wait. The passphrase is the file's first line, if a file is named. No call is made with one that the file
+/// no longer has.
 std::unique_ptr<SrtCall> make_call(SrtUrl url, const std::filesystem::path& passphrase_file,
                                    const std::stop_token& stop, const std::function<void(std::string)>& say);
 

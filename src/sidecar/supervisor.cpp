@@ -11,6 +11,10 @@ constexpr std::array kKindNames{"hand_off", "srt_in", "record"};
 class Keeper final : public rtp::ServiceLoop {
  public:
   using ServiceLoop::ServiceLoop;
+  ~Keeper() override {
+    for (auto& [command, process] : processes_) retiring_.push_back(std::move(process));
+    stop_all(std::move(retiring_));
+  }
 
  private:
   void on_show() override {
@@ -31,7 +35,7 @@ class Keeper final : public rtp::ServiceLoop {
     std::erase_if(retiring_, [&](const auto& process) { return process->retire(now); });
     for (const Job& job : jobs_) {
       Process& process = *processes_.at(job.command);
-      // A new one may need the ports of one that has yet to end.
+      // A new one may need the ports of one that is hanging up, which has a second for that.
       if (!process.has_begun() && !retiring_.empty()) continue;
       const std::size_t first = status.metrics.size();
       const std::size_t first_alarm = status.alarms.size();

@@ -29,8 +29,8 @@ class Framing : public testing::TestWithParam<std::pair<const char*, const char*
       });
       return true;
     };
-    rtp::Output pictures("out", format_, {Address{}}, rate_, 1400, send);
-    rtp::SoundOutput sound("out/sound1", {.port = 1}, rate_, send, kStereo, 48);
+    rtp::Output pictures(sender_, format_, {Address{}}, rate_, 1400, send);
+    rtp::SoundOutput sound(sender_ + "/sound1", {.port = 1}, rate_, send, kStereo, 48);
     for (; frame < end; ++frame) {
       const FrameNumber number = base_ + step + frame;
       const auto mark = static_cast<std::uint8_t>(frame);
@@ -74,8 +74,9 @@ class Framing : public testing::TestWithParam<std::pair<const char*, const char*
   /// The picture's timestamp wraps 20 frames on.
   const FrameNumber base_ = (std::int64_t{36'000} << 32) / 9'000 * rate_.frames / rate_.seconds / 10 - 20;
   std::vector<Frame> frames_;
-  Framer framer_{{rate_, {{format_}}, {{kStereo}}},
-                 [this](Frame frame) { frames_.push_back(std::move(frame)); }};
+  std::string sender_ = "out";
+  Framer framer_{
+      {rate_, {{format_}}, {{kStereo}}}, "out", [this](Frame frame) { frames_.push_back(std::move(frame)); }};
 
  private:
   void deliver(MonoTime now) {
@@ -95,6 +96,14 @@ TEST_P(Framing, EachPictureGetsItsOwnSamplesOnAnEvenClock) {
   EXPECT_EQ(framer_.patched_frames(), 0U);
   for (std::size_t index = 2; index < frames_.size(); ++index)
     ASSERT_EQ(frames_[index].time - frames_[index - 1].time, period_of(rate_));
+}
+
+TEST_P(Framing, AnotherOutputThatIsGivenThePortsIsPassedOver) {
+  play(0, 50, one_leg);
+  sender_ = "other";
+  play(50, 100, one_leg);
+  EXPECT_TRUE(has_all(2, 48));
+  EXPECT_LE(frames_.size(), 50U);
 }
 
 TEST_P(Framing, EitherTwinMakesUpForTheOther) {
