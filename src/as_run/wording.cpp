@@ -20,38 +20,55 @@ std::uint64_t hash_of(const T& value, std::uint64_t seed) {
   return XXH64(bytes.data(), bytes.size(), seed);
 }
 
-/// All that `sound_on` and `picks_on` read of an output.
+SoundFormat format_of(const Show& show, Id id) {
+  const Sound* sound = lookup(show.sounds, id);
+  return sound != nullptr ? sound->format : SoundFormat{};
+}
+
+/// All that `heard_on` reads of an output.
 std::uint64_t digest_of_levels(const Show& show, const Output& output) {
   struct Rule {
     Follow follow;
     std::size_t layer;
     Id initial;
     std::vector<std::pair<Id, Id>> mixes;
+    std::vector<SoundFormat> formats;  ///< Its own, and each mix's.
+    std::uint64_t shuffles = 0;
   };
   std::vector<Rule> rules;
-  for (const SoundLevel& level : output.sound)
-    rules.push_back({level.follow, level.layer, level.initial, level.mixes});
-  std::uint64_t digest = hash_of(rules, 0);
   for (const SoundLevel& level : output.sound) {
+    Rule& rule =
+        rules.emplace_back(Rule{level.follow, level.layer, level.initial, level.mixes, {level.format}});
+    for (const auto& [venue, mix] : level.mixes) rule.formats.push_back(format_of(show, mix));
     for (const Shuffle* shuffle : shuffles_for(show, output, level))
-      digest = hash_of(shuffle->channels, digest);
+      rule.shuffles = hash_of(shuffle->channels, rule.shuffles);
   }
-  return digest;
+  return hash_of(rules, 0);
 }
 
 /// All that it reads of a camera.
-std::pair<Id, Id> sound_of(const Camera& camera) { return {camera.venue, camera.sound}; }
+struct CameraSound {
+  Id venue{};
+  Id sound{};
+  SoundFormat format;
+
+  bool operator==(const CameraSound&) const = default;
+};
+
+CameraSound sound_of(const Show& show, const Camera& camera) {
+  return {camera.venue, camera.sound, format_of(show, camera.sound)};
+}
 
 std::uint64_t digest_of_cameras(const Show& show) {
-  std::map<Id, std::pair<Id, Id>> sounds;
-  for (const auto& [id, camera] : show.cameras) sounds[id] = sound_of(camera);
+  std::map<Id, CameraSound> sounds;
+  for (const auto& [id, camera] : show.cameras) sounds[id] = sound_of(show, camera);
   return hash_of(sounds, 0);
 }
 
 bool do_cameras_keep_their_sounds(const Show& before, const Show& after) {
   return std::ranges::all_of(before.cameras, [&](const auto& camera) {
     const Camera* now = lookup(after.cameras, camera.first);
-    return now == nullptr || sound_of(*now) == sound_of(camera.second);
+    return now == nullptr || sound_of(after, *now) == sound_of(before, camera.second);
   });
 }
 
@@ -108,9 +125,9 @@ AsRun Wording::word(const Production& production, const NumberedRow& numbered) c
       row.sources.back().name += " [" + std::to_string(source->late / 1ms) + " ms late]";
   }
   for (; output != nullptr && row.sound_levels < output->sound.size(); ++row.sound_levels) {
-    const Id sound = sound_on(show, *output, numbered.sources, row.sound_levels);
+    const auto [sound, picks] = heard_on(show, *output, numbered.sources, row.sound_levels);
     row.sources.push_back(sound != Id{} ? named(sound) : NameOfTheDay{sound, std::string(kSilenceName)});
-    if (const auto picks = picks_on(show, *output, numbered.sources, row.sound_levels); !picks.empty()) {
+    if (!picks.empty()) {
       if (sound == Id{}) row.sources.back() = named(output->sound[row.sound_levels].shuffle);
       row.sources.back().name += " [" + describe_picks(show, picks) + "]";
     }

@@ -35,6 +35,14 @@ void put_off_later_holds(const Output& output, Sources& sources) {
   }
 }
 
+/// A level may follow its picture to a sound that no take could put there. To name that would have the whole
+/// fallback refused.
+bool can_hold(const FallbackWatch::Scene& scene, const Output& output, Level level, Id sound) {
+  Sources hold(level, kNotNamed);
+  hold.push_back(sound);
+  return !check_sources(scene.show, scene.production, output, hold);
+}
+
 /// Whether a fallback may act when that level has nothing.
 bool is_guarded(const Output& output, const Switch& cut, std::size_t level) {
   const std::size_t layers = output.initial.size();
@@ -259,7 +267,7 @@ void FallbackWatch::choose_sounds(const Scene& scene, const Output& output, cons
     const Id heard = sound_on(scene.show, output, cut.cameras, sound);
     if (is_held(cut, level)) {
       if (is_dead(scene, output, watched, level)) sources[level] = kFollow;
-    } else if (heard != sound_on(scene.show, output, next, sound)) {
+    } else if (heard != sound_on(scene.show, output, next, sound) && can_hold(scene, output, level, heard)) {
       const std::optional<Lack> lack = lack_of(scene, output, watched, level);
       if (!lack || lack->frames > lately) continue;
       // Sound leaves ahead of a repeat, so what the level last had may be of a brief cut to another camera.

@@ -48,6 +48,21 @@ std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const 
   return picks;
 }
 
+Heard heard_on(const Show& show, const Output& output, const Sources& sources, std::size_t level) {
+  Heard heard{sound_on(show, output, sources, level), picks_on(show, output, sources, level)};
+  const SoundLevel& config = output.sound.at(level);
+  for (ChannelPick& pick : heard.picks) {
+    const Sound* sound = lookup(show.sounds, pick.sound);
+    if (sound != nullptr &&
+        (!holds_words_of(config.format, sound->format) || pick.channel >= sound->format.channels))
+      pick = {};
+  }
+  const Sound* sound = lookup(show.sounds, heard.source);
+  if (sound != nullptr && why_unfit(show, config, *sound) && !sounds_in(heard.picks).contains(heard.source))
+    heard.source = {};
+  return heard;
+}
+
 Id data_on(const Show& show, const Sources& sources) {
   const Camera* camera = sources.empty() ? nullptr : lookup(show.cameras, sources.front());
   return camera != nullptr && camera->data ? camera->data->flow : Id{};

@@ -15,6 +15,14 @@ Id sound_on(const Show& show, const Output& output, const Sources& sources, std:
 /// Where each of that level's channels then comes from. Empty if it carries a sound as it is.
 std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources,
                                   std::size_t level);
+
+/// What a level airs. Those two are what its receiver is sent, which may not fit the level.
+struct Heard {
+  Id source{};                     ///< As `sound_on`, but none if it does not fit.
+  std::vector<ChannelPick> picks;  ///< As `picks_on`, with silence for each that does not fit.
+};
+Heard heard_on(const Show& show, const Output& output, const Sources& sources, std::size_t level);
+
 /// The flow of data that goes with its picture, if there is one.
 Id data_on(const Show& show, const Sources& sources);
 

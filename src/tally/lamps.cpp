@@ -51,9 +51,9 @@ void add_routing(const Show& show, const Production& production, const View& vie
     for (std::size_t level = 0; level < output.sound.size(); ++level) {
       Crosspoints& sound = routing[output.sound[level].flow];
       const auto heard_with = [&](const Sources& sources) {
-        const std::set<Id> picked = sounds_in(picks_on(show, output, sources, level));
-        return picked.empty() ? named_sources({sound_on(show, output, sources, level)})
-                              : std::vector(picked.begin(), picked.end());
+        const Heard heard = heard_on(show, output, sources, level);
+        const std::set<Id> picked = sounds_in(heard.picks);
+        return picked.empty() ? named_sources({heard.source}) : std::vector(picked.begin(), picked.end());
       };
       const bool has_preview = !named_sources({sound_entry(output, seen->preview, level, kNotNamed)}).empty();
       sound.preview = has_preview ? heard_with(seen->preview) : std::vector<Id>{};

@@ -57,11 +57,16 @@ class RepeatingReplica {
     return kForever;
   }
 
+  void give_sound(const std::string& camera, SoundFormat format = {}) {
+    const Id sound = show_.cameras[id_of(camera)].sound = id_of(camera + "/sound");
+    show_.sounds[sound].format = format;
+    production_.venues = {show_.sounds[sound].venue};
+  }
+
   /// Gives the output a level that follows the picture, and cuts it to `camera` for one frame, whose sound
   /// comes.
   void get_sound_of(const std::string& camera, FrameNumber frame) {
-    for (const std::string name : {"v1/cam1", "v1/cam2"})
-      show_.cameras[id_of(name)].sound = id_of(name + "/sound");
+    for (const std::string name : {"v1/cam1", "v1/cam2"}) give_sound(name);
     show_.outputs.at(output_).sound.resize(1);
     OutputState& state = state_.outputs.at(output_);
     state.sound_levels = 1;
@@ -72,7 +77,7 @@ class RepeatingReplica {
   }
   /// As `get_sound_of`, for a split screen whose level follows the second layer.
   void split(FrameNumber frame) {
-    show_.cameras[id_of("v1/cam2")].sound = id_of("v1/cam2/sound");
+    give_sound("v1/cam2");
     Output& output = show_.outputs.at(output_);
     output.initial.push_back(id_of("v1/cam2"));
     output.sound.emplace_back().layer = 1;
@@ -197,6 +202,15 @@ TEST(FallbackWatch, HoldsASoundOnlyIfThatVerySoundCameLately) {
     replica.falls_back_at([&](FrameNumber now) { replica.hear(kFellow, now, {kLastPicture}); });
     EXPECT_EQ(replica.proposed_sound(), held) << camera;
   }
+}
+
+// The schedule would refuse the whole fallback for it.
+TEST(FallbackWatch, HoldsNoSoundThatDoesNotFitItsLevel) {
+  RepeatingReplica replica(100ms);
+  replica.get_sound_of("v1/cam1", kLastPicture + 5);
+  replica.give_sound("v1/cam1", {.channels = 1});
+  replica.falls_back_at([&](FrameNumber now) { replica.hear(kFellow, now, {kLastPicture}); });
+  EXPECT_EQ(replica.proposed(), (Sources{id_of(kBlackStill), kNotNamed}));
 }
 
 TEST(FallbackWatch, GivesAVenueAsLongToSendAgainAsItStoodStillItself) {
