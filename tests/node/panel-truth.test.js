@@ -12,6 +12,7 @@ const NEWS_ROUTERS = ["london/r4", "london/r5", "london/r6"];
 /** Where a `--faults` file has the step of the host's clock, in ns. */
 const CLOCK_STEP_AT = 16;
 const SECOND_IP = "127.0.0.2";
+const THIRD_IP = "127.0.0.3";
 const [NEWS, WORLD, SLATED, SPARE] = [0, 1, 2, 3];
 const [OFF, RED, GREEN] = [0, 1, 2];
 const lampSocket = dgram.createSocket("udp4");
@@ -26,7 +27,7 @@ function writeShow({ hasSpare = true, names = ["a", "b"], hasSecondDesk = false 
   const cameras = `camera = [{ name = "${names[0]}", id = "a" }, { name = "${names[1]}", id = "b" },
                              { name = "c" }, { name = "d" },
                              { name = "dead", rtp = "${show.ip}:5004", format = "jpeg 320x180" }]`;
-  const desk = `swp08 = { listen = "${show.ip}:2008", accept = ["${show.ip}", "${SECOND_IP}"], one_panel = ["${SECOND_IP}"] }
+  const desk = `swp08 = { listen = "${show.ip}:2008", accept = ["${show.ip}", "${SECOND_IP}", "${THIRD_IP}"], one_panel = ["${SECOND_IP}"] }
                 tally = { to = "${show.ip}:8900" }`;
   const secondDesk = `[[hub]]
     name = "paris"
@@ -186,6 +187,21 @@ describe("panels and lamps are told the truth", () => {
       other.send(crosspoint(0x0e, SPARE, 5));
       await eventually(async () => !(await show.output("world/spare")).locked_by);
     }
+  });
+
+  test("a protect keeps off a panel at its address that was never connected at the same time", async () => {
+    const owner = new Panel(show.ip, THIRD_IP);
+    await connect(owner, SPARE, 2);
+    owner.send(crosspoint(0x0c, SPARE, 5));
+    await owner.expect(framed(0x0d, 0, 3, 0, SPARE, 5));
+    await once(owner.socket.end(), "close");
+    const other = new Panel(show.ip, THIRD_IP);
+    other.send(crosspoint(0x02, SPARE, 3));
+    const [done, refused] = [crosspoint(0x04, SPARE, 3), crosspoint(0x03, SPARE, 2)];
+    await eventually(() => other.heard.includes(done) || other.heard.includes(refused));
+    other.send(crosspoint(0x0e, SPARE, 5));
+    await eventually(async () => !(await show.output("world/spare")).locked_by);
+    assert.ok(!other.heard.includes(done));
   });
 
   test("a go that one production misses is told as made in part, and not as refused", async () => {

@@ -77,9 +77,6 @@ bool Panels::accept(ByteStream& stream) {
     context_.count_refusal(accepts(stream) ? "too_many_panels" : "panel_address");
     return false;
   }
-  if (std::ranges::any_of(panels_,
-                          [&](const Panel& other) { return other.stream->peer_ip == stream.peer_ip; }))
-    shared_addresses_.insert(stream.peer_ip);
   const auto panel = panels_.insert(panels_.end(), {++panels_ever_, &stream});
   stream.on_close = [this, panel] { panels_.erase(panel); };
   stream.on_bytes = [this, panel](Bytes bytes, ArrivedAt arrived) {

@@ -126,7 +126,6 @@ class Panels {
   ViewEvents view_events_;
   std::list<Panel> panels_;
   std::uint64_t panels_ever_ = 0;
-  std::set<std::string> shared_addresses_;  ///< Those that have had two connections at once.
   std::map<Id, Destination> destinations_;
   std::size_t in_flight_ = 0;
 };

@@ -50,9 +50,7 @@ bool Panels::is_protected_from(const Panel& panel, const Output& output) {
 }
 
 bool Panels::is_kept_off(const Panel& panel, const Output& output) {
-  const std::string& address = panel.stream->peer_ip;
-  if (!shared_addresses_.contains(address) || std::ranges::count(config().panels.one_panel, address) > 0)
-    return false;
+  if (std::ranges::count(config().panels.one_panel, panel.stream->peer_ip) > 0) return false;
   const Protector* protector = lookup(destinations_[output.id].protectors, operator_of(panel));
   const bool is_own = protector != nullptr && protector->device && protector->panels.contains(panel.number);
   // While the view is not live, a protect stands only if this desk has given or last seen one.
