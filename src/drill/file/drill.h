@@ -49,6 +49,7 @@ struct ProductionSpec {
   std::string hub;
   int outputs = 10;
   int layers = 1;
+  int followers = 0;  ///< So many of the last outputs follow the first.
   Duration delay = 200ms;
   std::optional<Duration> slack;  ///< Empty for the show file's default.
   bool survive_hub = true;

@@ -160,6 +160,7 @@ ProductionSpec read_production(const Setting& table, const Drill& drill) {
   spec.hub = table["hub"] ? read_name_of(table["hub"], drill.hubs, "hub") : drill.hubs.front().name;
   spec.outputs = table["outputs"].count(1, kMaxProductionOutputs, spec.outputs);
   spec.layers = table["layers"].count(1, kMaxLayers, spec.layers);
+  spec.followers = table["followers"].count(0, spec.outputs - 1, 0);
   spec.delay = table["delay_ms"].milliseconds(1ms, kMaxDelay, spec.delay);
   if (const Setting slack = table["slack_ms"]) spec.slack = slack.milliseconds(0ms, kMaxSlack);
   read_survive(table, drill, spec);

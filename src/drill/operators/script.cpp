@@ -186,6 +186,12 @@ Switch Script::entry(const Show& show, const Cue& cue, ShowTime now) const {
                .pressed = now,
                .changes = cue.changes,
                .warm = cue.warm};
+  // Operators lock nothing and name every layer, so the judge may expect each follower to go along.
+  for (const auto& [output, cameras] : cue.changes) {
+    for (const Id follower : show.outputs.at(output).followers) {
+      if (!cue.preview) entry.changes.emplace(follower, cameras);
+    }
+  }
   if (cue.exact_ahead) {
     entry.exact = show.productions.at(cue.production).first_due_from(show.rate, now + *cue.exact_ahead);
   }

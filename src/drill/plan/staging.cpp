@@ -61,7 +61,11 @@ std::string production_text(const Drill& drill, const ProductionSpec& spec, cons
     for (const SiteSpec& venue : drill.venues) {
       if (std::ranges::count(venue.returns, name) > 0) deliver.push_back(venue.name);
     }
-    text += fmt::format("  {{ name = {}, initial = {}{} }},\n", quote(output), quote(lineup.initial.at(name)),
+    std::string start = "initial = " + quote(lineup.initial.at(name));
+    for (int from_last = 0; from_last < spec.followers; ++from_last) {
+      if (name == numbered(spec.name, "out", spec.outputs - from_last)) start = R"(follows = "out1")";
+    }
+    text += fmt::format("  {{ name = {}, {}{} }},\n", quote(output), start,
                         deliver == spec.deliver ? "" : ", deliver = " + quote(deliver));
   }
   return text + "]\n";

@@ -155,8 +155,9 @@ class RandomShowWriter {
       show_.receivers.push_back(hub + "/receiver");
       if (hubs_with_twins_.contains(hub)) show_.receivers.push_back(hub + "/receiver2");
     }
-    const int outputs = from(1, real_sizes_ ? 2 : kind_ == CastKind::kManyCameras ? 8 : 3);
-    if (outputs > 1) show_.spare_outputs.push_back(name + "/out2");
+    const int followers = kind_ == CastKind::kFollowers ? from(1, 2) : 0;
+    const int outputs = followers + from(1, real_sizes_ ? 2 : kind_ == CastKind::kManyCameras ? 8 : 3);
+    if (outputs - followers > 1) show_.spare_outputs.push_back(name + "/out2");
     // Nothing can carry cameras to a hub that has turned gray.
     const bool avoids_c = !show_.survives_hub || (placing.hub == "a" && placing.deliver.back() == "b");
     const bool may_carry = !wide_ || (avoids_c && kind_ != CastKind::kManyCameras);
@@ -167,6 +168,7 @@ class RandomShowWriter {
         "survive = \"{}\"\ndeliver = [\"{}\"]\ncarry = \"{}\"\n",
         name, placing.hub, outputs, layers, delay_ms, placing.survive, fmt::join(placing.deliver, R"(", ")"),
         kind_ == CastKind::kOneWarmHub || (may_carry && dice_.happens(0.1)) ? "all" : "needed");
+    if (followers > 0) write("followers = {}\n", followers);
     draw_fallback(may_carry);
   }
 

@@ -34,6 +34,7 @@ struct RandomShow {
 enum class CastKind : std::uint8_t {
   kPlain,
   kFallbacks,   ///< As kPlain, and every production has a fallback.
+  kFollowers,   ///< As kPlain, and every production has outputs that follow its first.
   kOneWarmHub,  ///< Every camera is carried, and the delay may have time to spare.
   kHeavy,       ///< One hub, and frames of dozens of packets, so that they are most of its load.
   kCascades,    ///< One or two productions take another's output, and now and then a venue stands in a hub.

@@ -40,6 +40,8 @@ CastKind cast_for(Scenario scenario) {
       return CastKind::kSliced;
     case Scenario::kCascades:
       return CastKind::kCascades;
+    case Scenario::kFollowers:
+      return CastKind::kFollowers;
     default:
       return CastKind::kPlain;
   }
@@ -499,6 +501,7 @@ std::string draw_drill(Scenario scenario, std::uint64_t seed) {
       break;
     case Scenario::kSlices:
     case Scenario::kCascades:
+    case Scenario::kFollowers:
       seed % 2 == 0 ? playwright.single() : playwright.storm(0, 0.3);
       break;
   }

@@ -21,8 +21,10 @@ enum class Scenario : std::uint8_t {
   kSickMachines,  ///< One machine's network half works. If it is a twin or a router, that must cost nothing.
   kSickStorm,     ///< A storm with sick machines among the other faults.
   kOverload,      ///< One port or one node's workers get more than they can take. All is well 200 ms after.
-  kSlices,    ///< One fault at a time, or a storm, with a delay so short that frames must leave in slices.
-  kCascades,  ///< One fault at a time, or a storm, while productions take each other's outputs.
+  kSlices,     ///< One fault at a time, or a storm, with a delay so short that frames must leave in slices.
+  kCascades,   ///< One fault at a time, or a storm, while productions take each other's outputs.
+  kFollowers,  ///< One fault at a time, or a storm, while outputs follow another and are also cut by
+               ///< themselves.
 };
 
 inline const std::map<std::string, Scenario> kScenarios{{"single", Scenario::kSingle},
@@ -39,7 +41,8 @@ inline const std::map<std::string, Scenario> kScenarios{{"single", Scenario::kSi
                                                         {"overload", Scenario::kOverload},
                                                         {"sick-storm", Scenario::kSickStorm},
                                                         {"slices", Scenario::kSlices},
-                                                        {"cascades", Scenario::kCascades}};
+                                                        {"cascades", Scenario::kCascades},
+                                                        {"followers", Scenario::kFollowers}};
 
 std::string draw_drill(Scenario scenario, std::uint64_t seed);
 
