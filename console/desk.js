@@ -71,6 +71,11 @@ export class Desk {
     return [...this.#formerSenders, this.sender].filter(isNamed);
   }
 
+  /** Whether a command has yet to be answered. */
+  get isWaiting() {
+    return this.#pending.size > 0;
+  }
+
   get isAllLive() {
     const isLive = (/** @type {Production} */ { name }) => this.productions.get(name)?.live;
     return this.connected && Boolean(this.show?.productions.every(isLive));

@@ -10,6 +10,8 @@ import { Previews } from "./previews.js";
 const PATIENCE_MS = 1000;
 /** Routers that can answer a take have done so by now. */
 const OVERDUE_MS = 1500;
+/** The schedule keeps a preview beside another's for 5 s. */
+const KEEP_EVERY_MS = 2000;
 
 /**
  * One operator's choices, and the commands that follow from them. It knows nothing of the page. Only the
@@ -37,6 +39,8 @@ export class Switcher {
   #salvoBookings = 0;
   /** The ids of the outputs that have had a preview from this page's sender, which a reload changes. @type {Set<string>} */
   #previewed = new Set();
+  /** By output's id, when this tab last asked to keep its preview beside another's. @type {Map<string, number>} */
+  #keptAt = new Map();
   /** The ids of the outputs that this operator has locked. @type {Set<string>} */
   #locked = new Set();
   /** Those that this tab has asked to unlock. @type {Set<string>} */
@@ -139,6 +143,22 @@ export class Switcher {
       if (holder === grant?.operator) this.#locked.add(id);
       else if (this.#locked.delete(id) && !this.#unlocked.delete(id))
         this.onNotice(holder ? `Your lock has passed to ${holder}` : "Your lock was ended elsewhere", name);
+    }
+  }
+
+  /** This tab's next take airs its own choice, so that stays warm and green when another sender replaces or clears it. */
+  keepPreviews() {
+    const { connected, grant } = this.#desk;
+    const { output, salvo } = this;
+    const next = this.outputs.filter(({ name }) => name === output?.name || salvo.has(name));
+    for (const { name, live, preview, locked_by: holder } of connected ? next : []) {
+      const [id, shot, now] = [this.#ids.toIds(name), this.#shotOf(name), performance.now()];
+      const isReplaced = shot?.some((camera, layer) => camera && camera !== preview[layer]);
+      if (!isReplaced) this.#keptAt.delete(id);
+      if (!isReplaced || !live || (holder && holder !== grant?.operator) || this.#desk.isWaiting) continue;
+      if (now - (this.#keptAt.get(id) ?? -Infinity) < KEEP_EVERY_MS) continue;
+      this.#keptAt.set(id, now);
+      this.#desk.command("preview", { changes: { [name]: shot }, only_own: true });
     }
   }
 
@@ -423,12 +443,19 @@ export class Switcher {
     const output = this.#desk.outputs.get(name);
     if (!output || !dropped.some(Boolean)) return;
     const [id, senders] = [this.#ids.toIds(name), output.preview_senders];
-    // A clear from a sender that has no preview there clears everyone's.
-    const isOnItsWay = senders.length === 0 && this.#previewed.has(id);
-    for (const sender of isOnItsWay ? [this.#desk.sender] : this.#desk.ownSendersIn(senders)) {
-      if (sender === this.#desk.sender) this.#preview({ [id]: [] });
+    const own = new Set(this.#desk.ownSendersIn(senders));
+    // Its own may be on its way, or beside another's.
+    if (this.#keptAt.delete(id) || this.#previewed.has(id)) own.add(this.#desk.sender);
+    for (const sender of own) {
+      if (sender === this.#desk.sender) this.#preview({ [id]: [] }, { only_own: true });
       // The time is past any number that a former page reached.
-      else this.#desk.command("preview", { changes: { [name]: [] }, sender, sequence: Date.now() });
+      else
+        this.#desk.command("preview", {
+          changes: { [name]: [] },
+          only_own: true,
+          sender,
+          sequence: Date.now(),
+        });
     }
   }
 
@@ -471,13 +498,13 @@ export class Switcher {
   }
 
   /** Tells the schedule, which warms the cameras and lights their tally. @param {Changes} identified */
-  async #preview(identified) {
+  async #preview(identified, fields = {}) {
     const changes = this.#ids.toNames(identified);
     for (const [id, shot] of Object.entries(identified)) {
       if (shot.length > 0) this.#previewed.add(id);
       else this.#previewed.delete(id);
     }
-    const answer = await this.#desk.command("preview", { changes });
+    const answer = await this.#desk.command("preview", { changes, ...fields });
     if (answer.result === "ack") return;
     for (const id of Object.keys(identified)) this.#previewed.delete(id);
     // A take does not need the schedule to have the preview, so one whose outcome is unknown stands.

@@ -63,6 +63,7 @@ export interface Output {
   preview: Shot;
   previewed_by: string | null;
   preview_senders: string[];
+  side_previews: string[];
   cuts: Cut[];
   bookings: Cut[];
   locked_by: string | null;

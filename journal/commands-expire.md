@@ -123,3 +123,13 @@ one packet and nothing else waits on its connection, that packet's time counts i
 from the last moment is obeyed if it is alone on its connection. Otherwise it is refused with the older ones: press again.
 
 An undated command that the network holds up whole looks like a fresh one, and is obeyed. Date every command that you can.
+
+## Why pings do not date a command
+
+An undated command that the network holds up is still obeyed. Pings on a WebSocket were thought through again, and not built.
+
+Take two clients that have answered every ping so far. The first stops reading for 3 s, and then sends a fresh take, as any program does that sleeps or waits for a key. The second sends a take at once, and a
+relay holds it, and the pongs behind it, for 3 s. In both cases the desk sees its pings acknowledged by TCP, no pong for 3 s, the take, and then the pongs. So a rule that refuses the second refuses the first,
+which follows the manual and has done nothing wrong. Only a date from the client tells them apart.
+
+TCP's own acknowledgements would show an outage that no relay hides. That would narrow the gap, and has not been tried.

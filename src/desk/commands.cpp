@@ -64,23 +64,41 @@ std::uint32_t fingerprint_of(const Press& press) {
   // A cancel may name no output, and an answer names no production.
   if (std::holds_alternative<Cancel>(action) || std::holds_alternative<CancelAt>(action))
     details = pack(press.production);
+  if (press.only_own) details = pack(press.only_own);
   details.insert(details.end(), press.salvo.begin(), press.salvo.end());
   return fingerprint_of(press.operator_name, std::move(action),
                         details.empty() ? 0 : XXH32(details.data(), details.size(), 0));
 }
 
-/// Adds the outputs that follow those of a take, unless it names them itself. Returns their leaders.
-std::map<Id, Id> add_followers(const Show& show, Changes& changes) {
-  std::map<Id, Id> leaders;
-  for (const auto& [id, sources] : changes) {
+/// Tells the routers of the followers that a command may move. A take lists them among its changes, so that
+/// they are held and kept in order as its own outputs are. The state machine decides which of them go along.
+void list_followers(const Show& show, Command& command) {
+  if (const auto* lock = std::get_if<Lock>(&command.action)) {
+    if (const Id leader = show.outputs.at(lock->output).leader; leader != Id{})
+      command.leaders[lock->output] = leader;
+  }
+  auto* take = std::get_if<Take>(&command.action);
+  if (take == nullptr) return;
+  for (const auto& [id, sources] : take->changes) {
     const Output& leader = show.outputs.at(id);
     const std::span<const Id> pictures = cameras_in(leader, sources);
     if (!pictures.empty() && std::ranges::count(pictures, kNotNamed) == std::ssize(pictures)) continue;
     for (const Id follower : leader.followers) {
-      if (changes.try_emplace(follower, pictures.begin(), pictures.end()).second) leaders[follower] = id;
+      command.leaders[follower] = id;
+      if (!take->changes.try_emplace(follower, pictures.begin(), pictures.end()).second)
+        command.named_followers.insert(follower);
     }
   }
-  return leaders;
+}
+
+/// The sender's name, less any desk's. A retry may have that already, from the answer to its first try.
+std::string client_name(const Press& press) {
+  // A desk's name has a slash, and a client's own word has none.
+  const std::size_t slash = press.sender.rfind('/');
+  const std::size_t mark = press.sender.find_last_of("@#", slash);
+  const bool has_desk =
+      slash != std::string::npos && mark != std::string::npos && mark >= press.operator_name.size();
+  return has_desk ? press.sender.substr(0, mark) : press.sender;
 }
 
 }  // namespace
@@ -88,14 +106,16 @@ std::map<Id, Id> add_followers(const Show& show, Changes& changes) {
 void DeskCommands::submit(MonoTime now, Press press, Done done) {
   const Id production = press.production;
   const bool may_be_retry = press.sequence.has_value();
+  const std::string client = client_name(press);
   number(now, press);
   const CommandKey key{
       {press.sender, *press.sequence}, fingerprint_of(press), press.pressed_frame.value_or(0)};
   const auto answer_here = [&](Result result, Reason reason) {
     answered_here_.emplace_back(Answer{key, result, reason}, std::move(done));
   };
-  // A retry may have been obeyed, even before a reload took its output away.
-  if (find_mistake(node_.show(), production, press.action))
+  // A retry may have been obeyed before a new show file took its camera or output away. The routers know.
+  const bool is_misfit = find_mistake(node_.show(), production, press.action).has_value();
+  if (is_misfit && (!may_be_retry || !node_.show().productions.contains(production)))
     return answer_here(may_be_retry ? Result::kUnknown : Result::kRefused, Reason::kMalformed);
   if (!node_.timebase().locked) return answer_here(Result::kUnknown, Reason::kNoClock);
   const ShowTime time = node_.timebase().show(now);
@@ -111,11 +131,15 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
 
   std::string token_hash = std::move(press.token_hash);
   Command command = make_command(now, std::move(press), key, times);
-  if (!may_be_retry && key.dated != 0) command.order.pressed = times.pressed;
+  command.is_misfit = is_misfit;
+  if (!is_misfit) list_followers(node_.show(), command);
+  if (key.dated != 0) command.order.pressed = times.pressed;
+  command.order.is_numbered_by_client = client == key.id.sender;
+  if (client != key.id.sender) command.order.client = hash_of_sender(client);
   if (!is_well_formed(command)) return answer_here(Result::kRefused, Reason::kMalformed);
   const std::uint64_t turn = command.order.turn;
   turns_.emplace(key, turn);
-  if (has_expired) {
+  if (has_expired || is_misfit) {
     // Only the routers know if an earlier try was obeyed. This one can change nothing, so it needs no order.
     command.patience = kNoPatience;
   } else {
@@ -146,11 +170,7 @@ void DeskCommands::number(MonoTime now, Press& press) {
 
 Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& key,
                                    const PressTimes& times) {
-  std::map<Id, Id> leaders;
-  if (auto* take = std::get_if<Take>(&press.action)) {
-    take->not_after = times.not_after;
-    leaders = add_followers(node_.show(), take->changes);
-  }
+  if (auto* take = std::get_if<Take>(&press.action)) take->not_after = times.not_after;
   const ShowTime time = node_.timebase().show(now);
   last_turn_ = std::max(last_turn_ + kTurnsPerMicrosecond,
                         static_cast<std::uint64_t>(time.time_since_epoch() / 1us) * kTurnsPerMicrosecond +
@@ -171,7 +191,7 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
           .patience = times.patience,
           .may_be_misread = press.may_be_misread,
           .version = node_.show().version,
-          .leaders = std::move(leaders)};
+          .only_own = press.only_own};
 }
 
 void DeskCommands::add_those_waited_for(std::set<std::uint64_t>& turns) {

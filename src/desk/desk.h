@@ -39,6 +39,7 @@ struct Press {
   std::string salvo;                     ///< The name by which the client asked for its changes, if any.
   std::optional<ShowTime> pressed_time;  ///< Within `pressed_frame`, if the client says when.
   bool may_be_misread = false;           ///< As in Command.
+  bool only_own = false;                 ///< Likewise.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.

@@ -21,16 +21,8 @@ Mistake check_output(const Show& show, const Production& production, Id id) {
 
 Mistake check_changes(const Show& show, const Production& production, const Changes& changes) {
   if (changes.empty()) return "changes: it names no output";
-  std::set<Id> outputs;
-  for (const auto& [id, cameras] : changes) {
-    outputs.insert(id);
-    if (const Output* output = lookup(show.outputs, id))
-      outputs.insert(output->followers.begin(), output->followers.end());
-  }
-  if (outputs.size() > kMaxSalvoOutputs) {
-    return fmt::format("changes: a salvo may have at most {} outputs{}", kMaxSalvoOutputs,
-                       outputs.size() > changes.size() ? ", with those that follow them" : "");
-  }
+  if (changes.size() > kMaxSalvoOutputs)
+    return fmt::format("changes: a salvo may have at most {} outputs", kMaxSalvoOutputs);
   for (const auto& [id, cameras] : changes) {
     if (auto mistake = check_output(show, production, id)) return mistake;
     if (cameras.empty()) continue;  // It clears the preview, or takes it.

@@ -25,7 +25,7 @@ bool ViewCopy::hear(Heartbeat heartbeat, bool is_live) {
 
 bool ViewCopy::take(const Heartbeat& heartbeat) {
   // A tick may have changed nothing that shows.
-  ViewChange change = heartbeat.change.value_or(ViewChange{.put = {.lead = view().lead}});
+  ViewChange change = kept_.restored(heartbeat.change.value_or(ViewChange{.put = {.lead = view().lead}}));
   change.put.changed = heartbeat.changed;
   if ((heartbeat.is_whole ? KeptView().digest_after(change) : kept_.digest_after(change)) != heartbeat.digest)
     return false;

@@ -91,7 +91,7 @@ RecordTable StoreFile::read_named() {
 
 std::set<Id> StoreFile::old_keys() {
   std::set<Id> keys;
-  if (version_ == kStoreVersion) return keys;
+  if (version_ >= 5) return keys;
   for (const auto& [key, records] : read_records()) keys.insert(key);
   for (const Id key : migration::old_log_keys()) keys.erase(key);
   return keys;

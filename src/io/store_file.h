@@ -13,7 +13,7 @@ namespace framelock {
 /// Covers the tables, the files of the as-run log, and the encoding of all that is in them.
 /// tests/store/fixtures has a store of each released one. It also covers the rules of the state machine,
 /// since stored ticks are replayed.
-inline constexpr int kStoreVersion = 5;
+inline constexpr int kStoreVersion = 6;
 inline constexpr std::string_view kStoreFileName = "schedule.db";
 /// The file takes its space in steps of this, and gives none back.
 inline constexpr int kStoreStepBytes = 8 << 20;
@@ -31,7 +31,7 @@ class StoreFile {
   /// Checks every record.
   std::map<Id, schedule::Stored> read();
   RecordTable read_named();
-  /// Those of its schedules, if it has yet to be migrated (io/store_keys.h).
+  /// Those of its schedules, if its format is before 5 (io/store_keys.h).
   std::set<Id> old_keys();
   /// The schedule that each of the show's productions ran last, if release 1.0.0 wrote the file.
   std::map<Id, schedule::Ledger> first_releases_ledgers(const Show& show);
@@ -47,6 +47,7 @@ class StoreFile {
   void migrate(const Show& show, const std::filesystem::path& folder);
 
  private:
+  void migrate_from_format5();
   void make_tables();
   /// By production, in the order of their positions.
   std::map<Id, std::vector<Buffer>> read_records();

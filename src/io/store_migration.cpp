@@ -9,6 +9,7 @@
 #include "migration/format1.h"
 #include "migration/format3/convert.h"
 #include "migration/format4/rules.h"
+#include "migration/format5/rules.h"
 #include "migration/replay.h"
 #include "migration/to_present.h"
 #include "schedule/retime.h"
@@ -223,11 +224,27 @@ std::map<Id, schedule::Ledger> StoreFile::first_releases_ledgers(const Show& sho
   return ledgers;
 }
 
+/// Only the rules differ, so each schedule's ticks go into its snapshot, and all else stays as it is.
+void StoreFile::migrate_from_format5() {
+  std::map<Id, schedule::Stored> schedules = read();
+  begin();
+  make_tables();
+  for (auto& [key, stored] : schedules) {
+    if (stored.ticks.empty()) continue;
+    // One that makes no sense makes none to its member either, which counts it as damaged.
+    if (const auto ledger = format5::replay(stored))
+      add(key, {.papers = stored.papers, .snapshot = encode(*ledger), .is_copy = stored.is_copy});
+  }
+  commit();
+  spdlog::info("the store has been brought from format 5 to {}", kStoreVersion);
+}
+
 /// The log is copied first, which may be done twice without harm. Then one transaction changes the format. So
 /// a power cut leaves a whole store of one format or the other.
 void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   const std::int64_t was = version_;
   if (is_new() || was == kStoreVersion) return;
+  if (was == 5) return migrate_from_format5();
   OldRecords old = read_old(was, read_records());
   const std::vector<RecordSave> log_records = take_log_records(old, folder);
   Conversions converted = was == 1  ? from_format1(database_, old, show, folder)

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "schedule/fallback.h"
+#include "schedule/followers.h"
 #include "schedule/warmth.h"
 #include "show/show.h"
 #include "time/invariant.h"
@@ -21,64 +22,113 @@ struct Step {
   FrameNumber tick;
   const JudgedCommand& judged;
   const Command& command = judged.command;
+  const Changes changes = changes_in(state, command);
+  const std::uint64_t client = client_of(command);
   FrameNumber frame = tick;
 
   Reason run() {
+    if (command.is_misfit) return Reason::kMalformed;
     if (has_expired(command, tick, state.rate, state.lead)) return Reason::kHeldUp;
-    // A booking airs on its own frame, so it stands apart from its sender's order.
-    const std::vector<Id> in_order = command.is_booking() ? std::vector<Id>() : outputs_of(command);
+    const std::vector<Id> in_order = outputs_in_order();
     if (std::ranges::any_of(in_order, [&](Id id) { return is_overtaken_on(id); })) return Reason::kOvertaken;
     const Reason reason = std::visit(*this, command.action);
     if (reason != Reason::kNone || command.replaces) return reason;
-    for (const Id id : in_order) {
-      if (OutputState* output = lookup(state.outputs, id))
-        note_as_last(*output);  // A follower may have gone.
-    }
+    bring_followers_along();
+    // A sender repeats such a preview by itself, which is no newer choice.
+    if (command.only_own &&
+        std::ranges::none_of(changes, [](const auto& each) { return each.second.empty(); }))
+      return reason;
+    for (const Id id : in_order) note_as_last(state.outputs.at(id));
     return reason;
   }
 
+  /// A booking airs on its own frame, so it stands apart from its sender's order.
+  std::vector<Id> outputs_in_order() const {
+    if (!std::holds_alternative<Take>(command.action)) return outputs_of(command);
+    std::vector<Id> outputs;
+    if (!command.is_booking())
+      std::ranges::transform(changes, std::back_inserter(outputs), &Changes::value_type::first);
+    return outputs;
+  }
+
+  bool is_pressed_before(ShowTime other) const {
+    return command.order.pressed && other > ShowTime() && *command.order.pressed < other - kDateError;
+  }
+
+  /// Numbers are compared under one sender's name, and dates among all of one client's commands.
   bool is_overtaken_on(Id id) const {
     const OutputState* output = lookup(state.outputs, id);
-    const LastCommand* last =
-        output != nullptr ? lookup(output->last_commands, hash_of_sender(command.id.sender)) : nullptr;
-    const auto is_pressed_before = [&](ShowTime other) {
-      return command.order.pressed && *command.order.pressed < other - kDateError;
-    };
-    return last != nullptr && (command.id.sequence < last->sequence || is_pressed_before(last->pressed));
+    if (output == nullptr) return false;
+    const LastCommand* of_sender = lookup(output->last_commands, hash_of_sender(command.id.sender));
+    if (of_sender != nullptr && command.id.sequence < of_sender->sequence) return true;
+    const LastCommand* last = lookup(output->last_commands, client);
+    return last != nullptr &&
+           (is_pressed_before(last->pressed) ||
+            (!command.order.is_numbered_by_client && is_pressed_before(last->numbered_pressed)));
+  }
+
+  bool is_overtaken_by(const Switch& booking) const {
+    if (booking.id.sender == command.id.sender) {
+      if (command.id.sequence < booking.id.sequence) return true;
+      if (command.order.is_numbered_by_client) return false;
+    }
+    return booking.client == client && is_pressed_before(booking.pressed);
   }
 
   void note_as_last(OutputState& output) const {
-    LastCommand& last = output.last_commands[hash_of_sender(command.id.sender)];
-    last.sequence = command.id.sequence;
-    last.tick = tick;
-    last.pressed = std::max(last.pressed, command.order.pressed.value_or(last.pressed));
+    LastCommand& of_sender = output.last_commands[hash_of_sender(command.id.sender)];
+    of_sender.sequence = command.id.sequence;
+    LastCommand& last = output.last_commands[client];
+    of_sender.tick = last.tick = tick;
+    ShowTime& pressed = command.order.is_numbered_by_client ? last.numbered_pressed : last.pressed;
+    pressed = std::max(pressed, command.order.pressed.value_or(pressed));
     if (!std::holds_alternative<Take>(command.action)) return;
     last.frame = frame;
     if (command.order.connection != 0) output.last_commands[command.order.connection] = {.frame = frame};
   }
 
+  void bring_followers_along() const {
+    if (std::holds_alternative<Preview>(command.action)) return;
+    if (!std::holds_alternative<Take>(command.action)) return keep_all_in_step(state, tick);
+    const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
+    for (auto& [id, output] : state.outputs) {
+      if (output.leader && (changes.contains(id) || changes.contains(*output.leader)))
+        keep_in_step(state, output, is_held_for(id) ? frame : std::max(frame, unleased));
+    }
+  }
+
+  /// Routers ask for holds on the outputs that the desk listed.
+  bool is_held_for(Id output) const { return changes_of(command).contains(output); }
+
+  bool is_named_by_client(Id output) const {
+    return changes_of(command).contains(output) && !command.adds_follower(output);
+  }
+
   Reason operator()(const Take& take) {
-    const Changes changes = changes_in(state, command);
+    bool is_all_held = true;
     for (const auto& [id, sources] : changes) {
-      if (!command.leaders.contains(id) && take.changes.at(id).empty()) {
+      if (is_named_by_client(id) && take.changes.at(id).empty()) {
         if (const Reason reason = check_preview(id); reason != Reason::kNone) return reason;
       }
       if (const Reason reason = check(id, sources); reason != Reason::kNone) return reason;
+      is_all_held &= is_held_for(id);
     }
     const FrameNumber warm = first_warm_frame(state, judged);
     // Never before the press, so that any take that has aired was pressed before the next cold start.
-    const FrameNumber soonest = std::max({first_unleased_frame(state.leases, state.rate, tick, judged.held),
-                                          take.not_before, command.pressed});
+    const FrameNumber soonest =
+        std::max({first_unleased_frame(state.leases, state.rate, tick, is_all_held ? judged.held : Held{}),
+                  take.not_before, command.pressed});
     if (soonest > take.not_after) return Reason::kTooLate;
     if (soonest > tick + state.rate.frames_in(kMaxAhead)) return Reason::kTooFarAhead;
     if (warm > take.not_after) return Reason::kCameraCold;
-    if (const Reason reason = check_room(take); reason != Reason::kNone) return reason;
+    if (const Reason reason = check_room(); reason != Reason::kNone) return reason;
     const FrameNumber landing = first_free_frame(state, command, std::max(soonest, warm), take.not_after);
     if (landing > take.not_after) return Reason::kFrameTaken;
     if (is_superseded(state, command, landing)) return Reason::kSuperseded;
 
     frame = landing;
-    for (const auto& [id, sources] : changes) add_cut(state.outputs.at(id), sources, take.exact);
+    learn_leaders(state, command);
+    for (const auto& [id, sources] : changes) add_cut(id, sources, take.exact);
     return Reason::kNone;
   }
 
@@ -96,20 +146,17 @@ struct Step {
       for (std::size_t at = 0; at < sources.size(); ++at) {
         if (!is_named(sources, at)) continue;
         const auto level = static_cast<Level>(at);
-        std::erase_if(output.previews,
-                      [&](const Previewed& old) { return old.level == level && is_own(old); });
-        displace(output.previews, level);
         const FrameNumber* from = lookup(warm, sources[level]);
-        add_preview(output.previews,
-                    {level, sources[level], command.id, from != nullptr ? std::max(tick, *from) : tick});
+        add_preview(output.previews, {level, sources[level], command.id,
+                                      from != nullptr ? std::max(tick, *from) : tick, kForever, client});
       }
     }
     return Reason::kNone;
   }
 
-  /// A sender that has previews there clears only those. Any other clears everyone's.
   void clear_previews(OutputState& output) const {
-    if (std::erase_if(output.previews, [&](const Previewed& old) { return is_own(old); }) > 0) return;
+    std::erase_if(output.previews, [&](const Previewed& old) { return is_own(old); });
+    if (command.only_own) return;
     for (std::size_t level = 0; level < output.levels(); ++level)
       displace(output.previews, static_cast<Level>(level));
   }
@@ -131,15 +178,16 @@ struct Step {
   /// If one of those bookings cannot go, none does.
   template <class IsMeant>
   Reason call_off(const IsMeant& is_meant) {
+    const auto* by_frame = std::get_if<CancelAt>(&command.action);
     std::vector<std::pair<Id, FrameNumber>> booked;
     for (const auto& [id, output] : state.outputs) {
       for (auto cut = std::next(output.cuts.begin()); cut != output.cuts.end(); ++cut) {
         if (!cut->second.is_booking() || !is_meant(*cut)) continue;
-        if (const Reason reason = check(id); reason != Reason::kNone) return reason;
-        const CommandId& booking = cut->second.id;
-        if (std::holds_alternative<CancelAt>(command.action) && booking.sender == command.id.sender &&
-            booking.sequence > command.id.sequence)
-          return Reason::kOvertaken;
+        // A follower's lock has no say in its leader's bookings.
+        const bool is_passed_by =
+            cut->second.with_leader == WithLeader::kWholly && (by_frame == nullptr || by_frame->output != id);
+        if (const Reason reason = check(id); reason != Reason::kNone && !is_passed_by) return reason;
+        if (by_frame != nullptr && is_overtaken_by(cut->second)) return Reason::kOvertaken;
         // The sources that it replaces would stay on, but nobody has asked for their frames from the booking
         // on.
         const Switch& before = std::prev(cut)->second;
@@ -164,6 +212,7 @@ struct Step {
   Reason operator()(const Lock& lock) {
     const Reason reason = check(lock.output);
     if (reason != Reason::kNone && !(reason == Reason::kLocked && lock.force)) return reason;
+    learn_leaders(state, command);
     state.outputs.at(lock.output).locked_by = lock.locked ? command.operator_name : "";
     return Reason::kNone;
   }
@@ -189,26 +238,31 @@ struct Step {
   }
 
   /// Bookings and live takes have a limit each, so that neither can crowd out the other.
-  Reason check_room(const Take& take) const {
-    std::size_t cuts = 0;
-    std::size_t bookings = 0;
+  Reason check_room() const {
+    std::size_t cuts = changes.size();
     for (const auto& output : state.outputs) cuts += output.second.cuts.size();
-    if (cuts + take.changes.size() <= (command.is_booking() ? kMaxBookings : kMaxCuts)) return Reason::kNone;
-    for (const auto& [id, output] : state.outputs) {
-      bookings += std::count_if(output.cuts.lower_bound(tick), output.cuts.end(),
-                                [](const auto& cut) { return cut.second.is_booking(); });
-    }
-    if (command.is_booking() && bookings + take.changes.size() > kMaxBookings)
-      return Reason::kTooManyBookings;
-    return cuts - bookings + take.changes.size() > kMaxCuts ? Reason::kTooManyCuts : Reason::kNone;
+    if (cuts <= (command.is_booking() ? kMaxBookings : kMaxCuts)) return Reason::kNone;
+    const std::size_t bookings = count_bookings(state);
+    if (command.is_booking() && bookings + changes.size() > kMaxBookings) return Reason::kTooManyBookings;
+    return cuts - bookings > kMaxCuts ? Reason::kTooManyCuts : Reason::kNone;
   }
 
-  void add_cut(OutputState& output, Sources sources, bool exact) const {
+  void add_cut(Id id, Sources sources, bool exact) const {
+    OutputState& output = state.outputs.at(id);
     sources.resize(output.levels(), kNotNamed);
     invariant(frame >= tick, "a cut never changes a frame that is already committed");
     invariant(!output.cuts.contains(frame), "two switches never share an output's frame");
     Switch& cut = output.cuts[frame] = {sources, command.id, command.operator_name, exact, command.distant};
     cut.fallback = command.replaces.has_value();
+    if (!is_named_by_client(id)) {
+      cut.with_leader = WithLeader::kWholly;
+    } else if (changes.contains(output.leader.value_or(Id{})) && output.locked_by.empty()) {
+      cut.with_leader = WithLeader::kInPart;
+    }
+    if (cut.is_booking() && command.order.pressed) {
+      cut.client = client;
+      cut.pressed = *command.order.pressed;
+    }
     for (std::size_t level = 0; level < sources.size(); ++level) {
       if (sources[level] == kNotNamed) cut.kept.push_back(static_cast<Level>(level));
     }
@@ -216,19 +270,38 @@ struct Step {
     carry_forward(output, frame);
   }
 
-  bool is_own(const Previewed& preview) const { return preview.id.sender == command.id.sender; }
+  bool is_own(const Previewed& preview) const {
+    return preview.client == client || preview.id.sender == command.id.sender;
+  }
 
   void displace(std::vector<Previewed>& previews, Level level) const {
     for (Previewed& old : previews) {
-      if (old.level == level)
-        old.until = std::min(old.until, tick + state.rate.frames_in(kDisplacedPreviewLife));
+      if (old.level == level && old.until == kForever) set_aside(old, kDisplacedPreviewLife);
     }
   }
 
-  static void add_preview(std::vector<Previewed>& previews, Previewed fresh) {
-    if (std::cmp_equal(std::ranges::count(previews, fresh.level, &Previewed::level), kMaxPreviewsPerLevel)) {
-      previews.erase(std::ranges::find(previews, fresh.level, &Previewed::level));
+  /// Nobody is shown its sender from now on, and all such names together would not fit a message.
+  void set_aside(Previewed& preview, Duration life) const {
+    preview.until = tick + state.rate.frames_in(life);
+    preview.id = {};
+  }
+
+  void add_preview(std::vector<Previewed>& previews, Previewed fresh) const {
+    const auto is_replaced = [&](const Previewed& old) { return old.level == fresh.level && is_own(old); };
+    fresh.is_beside = command.only_own && std::ranges::none_of(previews, [&](const Previewed& old) {
+                        return is_replaced(old) && old.until == kForever;
+                      });
+    std::erase_if(previews, is_replaced);
+    if (fresh.is_beside) {
+      set_aside(fresh, kSidePreviewLife);
+    } else {
+      displace(previews, fresh.level);
     }
+    const auto oldest = std::ranges::find_if(
+        previews, [&](const Previewed& old) { return old.level == fresh.level && old.until != kForever; });
+    if (oldest != previews.end() &&
+        std::cmp_equal(std::ranges::count(previews, fresh.level, &Previewed::level), kMaxPreviewsPerLevel))
+      previews.erase(oldest);
     previews.push_back(std::move(fresh));
   }
 };
@@ -262,14 +335,14 @@ std::vector<Id> sources_before_bookings(const ScheduleState& state, const Comman
 
 FrameNumber first_free_frame(const ScheduleState& state, const Command& take, FrameNumber from,
                              FrameNumber last) {
-  const std::uint64_t sender = hash_of_sender(take.id.sender);
+  const std::uint64_t client = client_of(take);
   std::vector<const Cuts*> outputs;
-  for (const auto& change : changes_of(take)) {
+  for (const auto& change : changes_in(state, take)) {
     const OutputState* output = lookup(state.outputs, change.first);
     if (output == nullptr) continue;
     outputs.push_back(&output->cuts);
     from = std::max(from, output->swept);
-    for (const std::uint64_t from_where : {sender, take.order.connection}) {
+    for (const std::uint64_t from_where : {client, take.order.connection}) {
       const LastCommand* earlier = lookup(output->last_commands, from_where);
       if (earlier != nullptr && !take.is_booking()) from = std::max(from, earlier->frame + 1);
     }

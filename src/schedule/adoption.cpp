@@ -1,6 +1,7 @@
 #include "schedule/adoption.h"
 
 #include "schedule/actions.h"
+#include "schedule/followers.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -145,6 +146,7 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
     }
     reshape(output, shape, adopt, open);
   }
+  if (adopt.leaders) adopt_leaders(state, tick, *adopt.leaders);
   note_adoption(state, adopt);
 }
 
@@ -194,6 +196,7 @@ void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
       return replacement != nullptr ? *replacement : kNotNamed;
     }).run(review.version, first_unleased_frame(state.leases, state.rate, tick), review.cold);
   }
+  keep_all_in_step(state, tick);
 }
 
 bool names_sound(const Sources& sources, std::size_t layers) {

@@ -38,6 +38,7 @@ struct Adopt {
   std::vector<std::string> objections;  ///< To the file that the version proposes, as far as they are known.
   std::map<Id, SoundRules> sounds;      ///< By output.
   std::optional<Instalment> instalment;
+  std::optional<std::map<Id, Id>> leaders;  ///< By each follower, listed or not. Older releases gave none.
 };
 
 /// A source that an output's level has, and may no longer have.

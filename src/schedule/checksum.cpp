@@ -116,4 +116,15 @@ void fold_answer(ScheduleState& state, const CommandKey& key, const Remembered& 
   fold(state.past.hash, std::pair(key, answer));
 }
 
+void seal(Remembered& answer) {
+  answer.seal = 0;
+  answer.seal = static_cast<std::uint32_t>(hash_of(answer));
+}
+
+bool is_intact(const Remembered& answer) {
+  Remembered fresh = answer;
+  seal(fresh);
+  return fresh.seal == answer.seal;
+}
+
 }  // namespace framelock

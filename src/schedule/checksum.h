@@ -20,4 +20,9 @@ std::uint32_t checksum_of(const ScheduleState& state);
 void sweep_past(ScheduleState& state, FrameNumber tick);
 void fold_answer(ScheduleState& state, const CommandKey& key, const Remembered& answer);
 
+/// A retry may read an answer before the sweep has come round to it, so each answer has a checksum of its
+/// own.
+void seal(Remembered& answer);
+bool is_intact(const Remembered& answer);
+
 }  // namespace framelock

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "schedule/machine.h"
 #include "show/show.h"
@@ -30,6 +31,10 @@ CommandKey key_of(const Command& command) {
 
 std::uint64_t hash_of_sender(std::string_view sender) { return XXH64(sender.data(), sender.size(), 0); }
 
+std::uint64_t client_of(const Command& command) {
+  return command.order.client != 0 ? command.order.client : hash_of_sender(command.id.sender);
+}
+
 const Changes& changes_of(const Command& command) {
   static const Changes none;
   if (const auto* take = std::get_if<Take>(&command.action)) return take->changes;
@@ -51,13 +56,20 @@ bool has_expired(const Command& command, FrameNumber tick, Rate rate, Duration l
 
 bool is_well_formed(const Command& command) {
   const Changes& changes = changes_of(command);
+  const auto named = std::ranges::count_if(
+      changes, [&](const auto& change) { return !command.adds_follower(change.first); });
   if (!is_name(command.id.sender) || !is_name(command.operator_name) || !is_frame(command.pressed) ||
-      changes.size() > kMaxSalvoOutputs ||
+      std::cmp_greater(named, kMaxSalvoOutputs) || std::ssize(changes) > kMaxProductionOutputs ||
       std::ranges::any_of(changes, [](const auto& change) { return change.second.size() > kMaxLevels; })) {
     return false;
   }
   if (const auto* take = std::get_if<Take>(&command.action)) {
-    return !changes.empty() && is_frame(take->not_before) && is_frame(take->not_after) &&
+    const auto is_in_changes = [&](const auto& pair) {
+      return changes.contains(pair.first) && changes.contains(pair.second) &&
+             !command.leaders.contains(pair.second);
+    };
+    return !changes.empty() && std::ranges::all_of(command.leaders, is_in_changes) &&
+           is_frame(take->not_before) && is_frame(take->not_after) &&
            (!take->exact || take->not_before == take->not_after);
   }
   if (const auto* cancel = std::get_if<Cancel>(&command.action)) return is_name(cancel->booking.sender);

@@ -5,6 +5,7 @@
 #include <compare>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -22,6 +23,7 @@ inline constexpr std::size_t kMaxSenderBytes = 200;  ///< Of a sender's name, an
 
 /// How long after its press a command may still be decided, unless its client asks for longer.
 inline constexpr Duration kUsualPatience = 1s;
+inline constexpr Duration kMaxPatience = 60s;
 /// The patience of a command that is known to have expired, whatever any clock says.
 inline constexpr Duration kNoPatience = -24h;
 
@@ -76,8 +78,11 @@ struct Order {
   std::vector<std::uint64_t> after;    ///< The turns that must be decided first.
   std::uint64_t connection = 0;        ///< A live take lands after the last from there. Zero for none.
   ShowTime expires = ShowTime::max();  ///< No router offers it from then on.
-  /// The client's date of a command that the desk numbered, since the desk may have read it out of turn.
+  /// The client's date. A desk's number tells only when that desk read the command.
   std::optional<ShowTime> pressed;
+  bool is_numbered_by_client = false;  ///< Between two such commands, only the numbers count.
+  /// Where a desk has added its name to the sender's: `hash_of_sender` of the name without it.
+  std::uint64_t client = 0;
 };
 
 struct Command {
@@ -98,7 +103,17 @@ struct Command {
   /// try.
   bool may_be_misread = false;
   std::uint64_t version = 0;  ///< Of the show by which its sender has named sources and sound levels.
-  std::map<Id, Id> leaders;   ///< Of the outputs that a take has only because they follow another.
+  /// By each output that follows one of a take's. The desk adds those to the take's changes. An unlock has
+  /// the leader of its own output.
+  std::map<Id, Id> leaders;
+  std::set<Id> named_followers;  ///< Those that the client's own changes had.
+  bool only_own = false;         ///< A preview that neither clears nor replaces another sender's.
+  bool is_misfit = false;  ///< Its desk's show cannot do it. It asks only for the answer to an earlier try.
+
+  /// Whether the take has that output only because it follows another.
+  bool adds_follower(Id output) const {
+    return leaders.contains(output) && !named_followers.contains(output);
+  }
 
   /// A booking stands apart from its sender's order, and can be cancelled.
   bool is_booking() const {
@@ -121,6 +136,8 @@ struct CommandKey {
 std::uint32_t fingerprint_of(const std::string& operator_name, Action action, std::uint32_t details = 0);
 CommandKey key_of(const Command& command);
 std::uint64_t hash_of_sender(std::string_view sender);
+/// The same for all of one client's commands, through any desk.
+std::uint64_t client_of(const Command& command);
 /// Within the limits on names, lists and frame numbers. No other command gets as far as a slot.
 bool is_well_formed(const Command& command);
 /// Whether the slots of `tick` close after the command's patience has run out. It is then refused.
@@ -168,10 +185,11 @@ struct CommandBatch {
   std::vector<catalogue::Entry> catalogue;
   schedule::SeatChanges seats;
   bool follows_another_log = false;  ///< The production has rows from before its schedule began from nothing.
+  bool is_for_tidying = false;       ///< It counts though it has nothing else. See `needs_tidying`.
 
   bool empty() const {
     return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() &&
-           catalogue.empty() && !follows_another_log;
+           catalogue.empty() && !follows_another_log && !is_for_tidying;
   }
 };
 

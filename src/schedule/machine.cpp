@@ -4,6 +4,7 @@
 
 #include "schedule/actions.h"
 #include "schedule/checksum.h"
+#include "schedule/followers.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -29,9 +30,14 @@ void forget_oldest_answers(ScheduleState& state) {
   forget_before(state, *last_to_go + 1);
 }
 
+bool is_time_to_tidy(const ScheduleState& state, FrameNumber tick) {
+  const FrameNumber every = state.rate.frames_in(kTidyEvery);
+  return tick / every != state.changed / every;
+}
+
 void tidy(ScheduleState& state, FrameNumber tick) {
   forget_seen_rows(state, tick);
-  forget_before(state, tick - state.rate.frames_in(kAnswerLife));
+  forget_before(state, tick - state.rate.frames_in(kRecordLife));
   // A cold start moves `remembers` past answers that are still kept, and whose takes still set the order.
   FrameNumber oldest_press = std::min(tick, state.remembers);
   for (const auto& answer : state.answers) oldest_press = std::min(oldest_press, answer.second.pressed);
@@ -49,16 +55,22 @@ void tidy(ScheduleState& state, FrameNumber tick) {
 bool is_sound(const OutputState& output) {
   if (output.cuts.empty() || output.sound_levels > output.levels()) return false;
   const auto is_level = [&](Level level) { return level < output.levels(); };
+  const auto is_layer = [&](Level level) { return level < output.layers(); };
   const auto fits = [&](const Cuts::value_type& cut) {
     return is_frame(cut.first) && cut.second.cameras.size() == output.levels() &&
            (cut.second.lost.empty() || cut.second.lost.size() == output.levels()) &&
-           std::ranges::all_of(cut.second.kept, is_level);
+           std::ranges::all_of(cut.second.kept, is_level) &&
+           std::ranges::all_of(cut.second.borrowed, is_layer);
   };
   return std::ranges::all_of(output.cuts, fits) &&
          std::ranges::all_of(output.previews, is_level, &Previewed::level) &&
          std::ranges::all_of(output.last_commands, [](const auto& last) {
            return is_frame(last.second.frame) && is_frame(last.second.tick);
          });
+}
+
+bool is_recent(const ScheduleState& state, const Remembered& answer, FrameNumber pressed) {
+  return pressed <= answer.pressed + state.rate.frames_in(kAnswerLife);
 }
 
 Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
@@ -76,16 +88,13 @@ Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judge
                            [&](std::uint64_t turn) { return state.turns.contains(turn); }))
     return {key, Result::kUnknown, Reason::kNoAnswer};
 
-  const auto namesake = [&] { return answer_under(state, key.id); };
-  const FrameNumber too_old = command.pressed - state.rate.frames_in(kAnswerLife);
-  if (namesake() != nullptr && namesake()->pressed < too_old) forget_before(state, too_old);
-  const bool reused = namesake() != nullptr;
+  const bool reused = is_in_use(state, key.id, command.pressed);
   if (reused && command.may_be_misread) return {key, Result::kUnknown, Reason::kForgotten};
   if (command.order.turn != 0) state.turns[command.order.turn] = command.pressed;
   ++state.commands;
-  const Remembered first = reused
-                               ? Remembered{command.pressed, tick, Result::kRefused, Reason::kIdReused, tick}
-                               : carry_out(state, tick, judged);
+  Remembered first = reused ? Remembered{command.pressed, tick, Result::kRefused, Reason::kIdReused, tick}
+                            : carry_out(state, tick, judged);
+  seal(first);
   state.answers[key] = first;
   fold_answer(state, key, first);
   return first.answer(key);
@@ -111,40 +120,44 @@ bool has_booking_in(const ScheduleState& state, FrameNumber from, FrameNumber un
          });
 }
 
+std::size_t count_bookings(const ScheduleState& state) {
+  std::size_t bookings = 0;
+  for (const auto& [id, output] : state.outputs) {
+    bookings += std::count_if(output.cuts.lower_bound(state.changed), output.cuts.end(),
+                              [](const auto& cut) { return cut.second.is_booking(); });
+  }
+  return bookings;
+}
+
 Changes changes_in(const ScheduleState& state, const Command& command) {
   Changes changes = changes_of(command);
-  if (!takes_preview(command) && command.leaders.empty()) return changes;
+  if (!std::holds_alternative<Take>(command.action) || command.replaces) return changes;
   for (auto& [id, sources] : changes) {
-    const OutputState* output = lookup(state.outputs, id);
-    if (sources.empty() && output != nullptr) sources = output->preview();
+    if (sources.empty() && state.outputs.contains(id)) sources = state.outputs.at(id).preview();
   }
-  for (const auto& [follower, leader] : command.leaders) {
-    changes.erase(follower);
-    const OutputState* output = lookup(state.outputs, follower);
-    if (output == nullptr || !output->locked_by.empty() || !changes.contains(leader)) continue;
-    Sources pictures = changes.at(leader);
-    pictures.resize(output->layers(), kNotNamed);
-    if (!named_sources(pictures).empty()) changes[follower] = std::move(pictures);
-  }
+  add_followers(state, command, changes);
   return changes;
 }
 
 const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed) {
-  auto found = state.answers.find(key);
+  const Remembered* same = lookup(state.answers, key);
+  if (same != nullptr && is_recent(state, *same, pressed)) return same;
   // Two dates are two presses. If either try has none, nothing tells them apart.
-  if (found == state.answers.end()) {
-    found = state.answers.lower_bound({key.id, key.fingerprint});
-    if (found == state.answers.end() || found->first.id != key.id ||
-        found->first.fingerprint != key.fingerprint || (key.dated != 0 && found->first.dated != 0))
-      return nullptr;
+  for (auto found = state.answers.lower_bound({key.id, key.fingerprint});
+       found != state.answers.end() && found->first.id == key.id &&
+       found->first.fingerprint == key.fingerprint && (key.dated == 0 || found->first.dated == 0);
+       ++found) {
+    if (is_recent(state, found->second, pressed)) return &found->second;
   }
-  // Nothing tidies the state of a quiet show.
-  return found->second.pressed + state.rate.frames_in(kAnswerLife) < pressed ? nullptr : &found->second;
+  return nullptr;
 }
 
-const Remembered* answer_under(const ScheduleState& state, const CommandId& id) {
-  const auto found = state.answers.lower_bound({id});
-  return found != state.answers.end() && found->first.id == id ? &found->second : nullptr;
+bool is_in_use(const ScheduleState& state, const CommandId& id, FrameNumber pressed) {
+  for (auto found = state.answers.lower_bound({id}); found != state.answers.end() && found->first.id == id;
+       ++found) {
+    if (is_recent(state, found->second, pressed)) return true;
+  }
+  return false;
 }
 
 bool is_well_formed(const ScheduleState& state) {
@@ -160,8 +173,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
                                const CommandBatch& batch) {
   if (batch.empty()) return {};
   if (tick != state.changed) sweep_past(state, tick);
-  const FrameNumber tidy_every = state.rate.frames_in(kTidyEvery);
-  if (tick / tidy_every != state.changed / tidy_every) tidy(state, tick);
+  if (is_time_to_tidy(state, tick)) tidy(state, tick);
   state.changed = tick;
   change_seats(state.seats, tick, schedule::reach_of(state.rate, state.lead), batch.seats);
   if (batch.adopt || batch.follows_another_log) {
@@ -182,10 +194,25 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
   return answers;
 }
 
+bool needs_tidying(const ScheduleState& state, FrameNumber tick) {
+  const auto has_lapsed = [&](const Previewed& preview) {
+    return preview.is_beside && preview.until <= tick;
+  };
+  return is_time_to_tidy(state, tick) && std::ranges::any_of(state.outputs, [&](const auto& output) {
+           return std::ranges::any_of(output.second.previews, has_lapsed);
+         });
+}
+
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick) {
   state.changed = first_tick - 1;
   state.remembers = std::max(state.remembers, first_tick);
   state.past = {};  // Disks that were replayed by different releases may have hashed one past differently.
+  // An older release sealed none, and a new rate gives them other frames.
+  for (auto& answer : state.answers) seal(answer.second);
+  // No earlier press is obeyed from now on, and time may have been put back.
+  for (auto& output : state.outputs) {
+    for (auto& cut : output.second.cuts) cut.second.pressed = {};
+  }
   doubt_holders(state.leases, first_tick);
   restart_adoption(state, first_tick);
   state.catalogue.changed = std::min(state.catalogue.changed, first_tick - 1);

@@ -10,8 +10,11 @@
 
 namespace framelock {
 
-/// An answer is kept this long after the press, unless there are too many.
+/// A command that is pressed this long after another under the same id is a new one.
 inline constexpr Duration kAnswerLife = 30s;
+/// An answer is kept this long after the press, unless there are too many. Only then can the machine tell a
+/// first try from a retry for as long as any may be obeyed.
+inline constexpr Duration kRecordLife = kMaxPatience + 5s;
 inline constexpr std::size_t kMaxAnswers = 6000;
 /// A press may seem this far ahead of its tick, for the sake of clocks that are a little out.
 inline constexpr Duration kMaxPressAhead = 1s;
@@ -20,11 +23,22 @@ inline constexpr Duration kHistory = 5s;
 /// Of all the outputs of one production together. A booking that waits counts only against the second.
 inline constexpr std::size_t kMaxCuts = 6000;
 inline constexpr std::size_t kMaxBookings = 1024;
+/// A follower that rejoins gets its leader's bookings, nearest first, until the production has so many.
+inline constexpr std::size_t kMaxBookingsWithCopies = 4 * kMaxBookings;
 inline constexpr Duration kMaxAhead = 48h;
 /// A preview that another sender replaces stays warm this long, since its own sender may be about to take it.
 inline constexpr Duration kDisplacedPreviewLife = 1500ms;
+/// A preview that is kept beside another sender's lapses after this, unless its sender repeats it.
+inline constexpr Duration kSidePreviewLife = 5s;
 inline constexpr std::size_t kMaxPreviewsPerLevel = 8;
 inline constexpr Duration kMaxLead = 1s;
+
+/// How a follower's cut goes with its leader's on the same frame. See schedule/followers.h.
+enum class WithLeader : std::uint8_t {
+  kNo,
+  kInPart,  ///< A take named the follower itself. The layers that it left follow.
+  kWholly,
+};
 
 /// One output's part of an acknowledged take. An output's initial cameras have no sender.
 struct Switch {
@@ -36,6 +50,11 @@ struct Switch {
   std::vector<Level> kept;  ///< The levels that it did not name. They follow the cut before it.
   bool fallback = false;    ///< A router made it, because a source was dead.
   Sources lost;             ///< For each level, or empty for none. See schedule/fallback.h.
+  WithLeader with_leader = WithLeader::kNo;
+  std::vector<Level> borrowed;  ///< Layers that the take left, and that are cut to the leader's source.
+  // Of a booking that its client dated: `client_of`, and Order::pressed.
+  std::uint64_t client = 0;
+  ShowTime pressed;
 
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.
@@ -60,22 +79,26 @@ struct Previewed {
   CommandId id;
   FrameNumber warm_from = 0;
   FrameNumber until = kForever;  ///< Earlier once it has been displaced.
+  std::uint64_t client = 0;      ///< `client_of` its command.
+  bool is_beside = false;        ///< It does not stand, but its sender says that it is still lined up.
 };
 
-/// What a sender or a connection last did on an output, bookings apart.
+/// What a sender, a client or a connection last did on an output, bookings apart.
 struct LastCommand {
   std::uint64_t sequence = 0;
   FrameNumber frame = 0;  ///< Of its last live take, or zero.
   FrameNumber tick = 0;
-  ShowTime pressed;  ///< The latest Order::pressed.
+  ShowTime pressed;           ///< The latest Order::pressed of those that a desk numbered.
+  ShowTime numbered_pressed;  ///< And of those that the client did.
 };
 
 struct OutputState {
   Cuts cuts;                        ///< Never empty. The first is in force from before the history begins.
   std::vector<Previewed> previews;  ///< Oldest first. On each level, at most one has not been displaced.
   std::string locked_by;            ///< An operator's name, or empty.
-  std::map<std::uint64_t, LastCommand> last_commands;  ///< By `hash_of_sender` and by Order::connection.
-  FrameNumber warm_from = 0;                           ///< When its initial cameras began to arrive.
+  /// By `hash_of_sender`, `client_of` and Order::connection.
+  std::map<std::uint64_t, LastCommand> last_commands;
+  FrameNumber warm_from = 0;  ///< When its initial cameras began to arrive.
   FrameNumber first_frame =
       0;  ///< Earlier ones may have been leased for an output of this name that has gone.
   Level sound_levels = 0;
@@ -83,6 +106,8 @@ struct OutputState {
   std::uint64_t levels_since = 0;  ///< The last version that made one of those another level.
   /// The frame of the last cut that a new version made. No take lands before it, to be undone by it.
   FrameNumber swept = 0;
+  /// The output that it follows, or zero. An older release's Adopt did not say, and then a command does.
+  std::optional<Id> leader;
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }
@@ -98,6 +123,7 @@ struct Remembered {
   Reason reason = Reason::kNone;
   FrameNumber frame = 0;
   Warnings warnings;
+  std::uint32_t seal = 0;  ///< See `is_intact` in schedule/checksum.h.
 
   Answer answer(const CommandKey& key) const { return {key, result, reason, frame, warnings}; }
 };
@@ -136,13 +162,16 @@ bool is_well_formed(const ScheduleState& state);
 /// The answer to the command of which this one is a copy or a retry, or null.
 const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed);
 
-/// The answer to some command of that name, or null.
-const Remembered* answer_under(const ScheduleState& state, const CommandId& id);
+/// Whether a command of that name was pressed too lately for one that is pressed then to have it too.
+bool is_in_use(const ScheduleState& state, const CommandId& id, FrameNumber pressed);
 
 /// Applies one slot of a committed tick, and gives an answer for each of its commands, repeated ones
 /// included. One that comes before its turn leaves no trace, and is to be offered again. Ticks must come in
 /// order, and each tick's slots in the order of their owners' places.
 std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int owner, const CommandBatch& batch);
+
+/// Whether a preview has lapsed that operators still see. Any slot that is not empty would remove it.
+bool needs_tidying(const ScheduleState& state, FrameNumber tick);
 
 /// Begins a generation. Commands that were pressed before it, and are not in the state, become `unknown`.
 void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
@@ -150,8 +179,11 @@ void apply_cold_start(ScheduleState& state, FrameNumber first_tick);
 /// Whether any output has a booking on a frame from `from` on, and before `until`.
 bool has_booking_in(const ScheduleState& state, FrameNumber from, FrameNumber until);
 
-/// A command's changes, with what now stands on preview where a take asks for that. A follower is left
-/// out if it is locked, or if its leader's picture is not cut.
+/// Those that have yet to air. Each output of a salvo counts.
+std::size_t count_bookings(const ScheduleState& state);
+
+/// What a command changes if it is decided now: with what stands on preview where a take asks for that, and
+/// with only the followers that go along. Whatever asks where a take may land must read this.
 Changes changes_in(const ScheduleState& state, const Command& command);
 
 /// The sources that stay on air if this command cancels the bookings that it names now.

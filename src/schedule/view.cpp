@@ -2,6 +2,7 @@
 
 #include <boost/pfr/ops.hpp>
 
+#include "schedule/fallback.h"
 #include "show/show.h"
 #include "wire/codec.h"
 
@@ -12,6 +13,7 @@ OutputView without_cuts(const OutputState& output) {
   OutputView shown{.preview = output.preview(), .locked_by = output.locked_by};
   for (const Previewed& preview : output.previews) {
     if (preview.until == kForever) shown.preview_senders.insert(preview.id.sender);
+    if (preview.is_beside && preview.level < output.layers()) shown.side_previews.insert(preview.source);
   }
   return shown;
 }
@@ -23,7 +25,8 @@ std::uint64_t hash_of(Id output, const Part& part) {
 }
 
 std::uint64_t hash_without_cuts(Id id, const OutputView& output) {
-  return hash_of(id, OutputView{{}, output.preview, output.locked_by, output.preview_senders});
+  return hash_of(
+      id, OutputView{{}, output.preview, output.locked_by, output.preview_senders, output.side_previews});
 }
 
 /// What makes `had` into the cuts that are in force from frame `first` on. Those before the one that was in
@@ -51,6 +54,14 @@ void compare_cuts(const Cuts& had, const Cuts& cuts, FrameNumber first, FrameNum
     ++cut;
   }
   put.insert(cut, cuts.end());
+}
+
+Switch following_on(const Switch& before, Switch cut, std::size_t layers) {
+  const std::size_t levels = cut.cameras.size();
+  if (before.cameras.size() == levels && layers <= levels &&
+      std::ranges::all_of(cut.kept, [&](Level level) { return level < levels; }))
+    follow_on(before, cut, layers);
+  return cut;
 }
 
 }  // namespace
@@ -87,6 +98,44 @@ ViewChange KeptView::change_to(const ScheduleState& state, bool is_thorough) con
     if (!dropped.empty()) change.dropped_cuts[id] = std::move(dropped);
     if (!put.cuts.empty() || hash_without_cuts(id, put) != hash_without_cuts(id, had))
       change.put.outputs[id] = std::move(put);
+  }
+  return change;
+}
+
+ViewChange KeptView::shortened(ViewChange change, const ScheduleState& state) const {
+  for (auto& [id, output] : change.put.outputs) {
+    const OutputView* had = lookup(view_.outputs, id);
+    if (had == nullptr || output.cuts.empty()) continue;
+    const auto layers = static_cast<Level>(state.outputs.at(id).layers());
+    Switch before = output.cuts.begin()->second;
+    for (auto cut = std::next(output.cuts.begin()); cut != output.cuts.end();) {
+      const auto old = had->cuts.find(cut->first);
+      const bool is_carried = old != had->cuts.end() &&
+                              boost::pfr::eq_fields(following_on(before, old->second, layers), cut->second);
+      before = cut->second;
+      if (!is_carried) {
+        ++cut;
+        continue;
+      }
+      std::vector<CarriedCuts>& runs = change.carried[id];
+      if (runs.empty() || runs.back().last != std::prev(old)->first) runs.push_back({cut->first, 0, layers});
+      runs.back().last = cut->first;
+      cut = output.cuts.erase(cut);
+    }
+  }
+  return change;
+}
+
+ViewChange KeptView::restored(ViewChange change) const {
+  for (const auto& [id, runs] : std::exchange(change.carried, {})) {
+    const OutputView* had = lookup(view_.outputs, id);
+    OutputView* put = lookup(change.put.outputs, id);
+    if (had == nullptr || put == nullptr || put->cuts.empty()) continue;
+    for (const CarriedCuts& run : runs) {
+      for (auto old = had->cuts.lower_bound(run.first); old != had->cuts.end() && old->first <= run.last;
+           ++old)
+        put->cuts.emplace(old->first, following_on(put->cut_at(old->first).second, old->second, run.layers));
+    }
   }
   return change;
 }
@@ -131,7 +180,7 @@ void KeptView::apply(const ViewChange& change) {
     OutputView& output = view_.outputs[id];
     Cuts cuts = std::move(output.cuts);
     for (const auto& [frame, cut] : put.cuts) cuts[frame] = cut;
-    output = {std::move(cuts), put.preview, put.locked_by, put.preview_senders};
+    output = {std::move(cuts), put.preview, put.locked_by, put.preview_senders, put.side_previews};
   }
 }
 

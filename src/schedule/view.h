@@ -25,6 +25,7 @@ struct OutputView {
   Sources preview;  ///< Empty if no level has one.
   std::string locked_by;
   std::set<std::string> preview_senders;  ///< Those that put the levels of `preview` there.
+  std::set<Id> side_previews;             ///< Pictures that other senders have lined up beside it.
 
   /// The cut that is in force at a recent or future frame. There must be one.
   const std::pair<const FrameNumber, Switch>& cut_at(FrameNumber frame) const;
@@ -42,11 +43,19 @@ View view_between(const ScheduleState& state, FrameNumber first, FrameNumber las
 /// With the whole history.
 View view_of(const ScheduleState& state, FrameNumber committed);
 
+/// Cuts in a row that have changed only by following on from the one before them.
+struct CarriedCuts {
+  FrameNumber first = 0;
+  FrameNumber last = 0;
+  Level layers = 0;  ///< Of their output.
+};
+
 /// What turns one view into another.
 struct ViewChange {
   View put;  ///< Only the outputs that differ, each with only the cuts that do.
   std::map<Id, std::vector<FrameNumber>> dropped_cuts;
   std::vector<Id> dropped_outputs;
+  std::map<Id, std::vector<CarriedCuts>> carried;  ///< Only on the way to a desk. See KeptView::shortened.
 };
 
 /// A view that is kept up by changes, with a digest that follows them. A router whose state has gone wrong
@@ -61,6 +70,12 @@ class KeptView {
   ViewChange change_to(const ScheduleState& state, bool is_thorough = false) const;
   std::uint64_t digest_after(const ViewChange& change) const;
   void apply(const ViewChange& change);
+
+  /// A take of one level changes every booking that keeps that level. This leaves those out of a change to
+  /// `state`, so that a long rundown makes no take slow to tell.
+  ViewChange shortened(ViewChange change, const ScheduleState& state) const;
+  /// Puts them back, as far as this view has them.
+  ViewChange restored(ViewChange change) const;
 
  private:
   View view_;

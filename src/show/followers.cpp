@@ -6,7 +6,7 @@
 namespace framelock {
 namespace {
 
-/// A take and its followers must fit one command.
+/// Each makes its leader's takes longer.
 constexpr std::size_t kMaxFollowers = 16;
 
 }  // namespace

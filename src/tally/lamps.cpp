@@ -47,6 +47,7 @@ void add_routing(const Show& show, const Production& production, const View& vie
       return named_sources({layers.begin(), layers.end()});
     };
     routing[id].preview = layers_of(seen->preview);
+    std::ranges::copy(seen->side_previews, std::back_inserter(routing[id].preview));
     for (const auto& [frame, cut] : seen->cuts) routing[id].program[frame] = layers_of(cut.cameras);
     for (std::size_t level = 0; level < output.sound.size(); ++level) {
       Crosspoints& sound = routing[output.sound[level].flow];

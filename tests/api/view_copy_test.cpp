@@ -15,8 +15,9 @@ struct Teller {
 
   Heartbeat change(const ScheduleState& state) {
     const ViewChange change = told.change_to(state);
+    ViewChange sent = told.shortened(change, state);
     told.apply(change);
-    return {.changed = state.changed, .digest = told.digest(), .change = change};
+    return {.changed = state.changed, .digest = told.digest(), .change = std::move(sent)};
   }
   Heartbeat whole() const { return {told.view().changed, {}, told.digest(), {{told.view()}}, true}; }
 };
@@ -36,6 +37,22 @@ TEST(ViewCopy, AChangeIsAsLongAsWhatIsNewHoweverMuchIsRemembered) {
   EXPECT_EQ(encode(router.told.view()), true_view(machine));
   EXPECT_GT(true_view(machine).size(), 30'000);
   EXPECT_LT(longest, 200);
+}
+
+TEST(ViewCopy, ATakeOfOneLayerIsShortHoweverManyBookingsKeepThatLayer) {
+  Machine machine;
+  machine.adopt({{kOut1, {camera(1), camera(2)}}}, kStart);
+  for (FrameNumber frame = kStart + 90'000; frame < kStart + 91'000; ++frame)
+    machine.press("anna", Take{{{kOut1, {kNotNamed, camera(3)}}}, frame, frame, true});
+  Teller router;
+  ViewCopy copy;
+  ASSERT_TRUE(copy.hear(router.change(machine.state), false));
+  ++machine.tick;
+  ASSERT_EQ(machine.press("ben", Take{{{kOut1, {camera(4), kNotNamed}}}}).result, Result::kAck);
+  const Heartbeat heartbeat = router.change(machine.state);
+  EXPECT_LT(encode(heartbeat).size(), 200);
+  EXPECT_TRUE(copy.hear(heartbeat, true));
+  EXPECT_EQ(encode(copy.view()), true_view(machine));
 }
 
 TEST(ViewCopy, ChangesThatPassAWholeViewOnItsWayAreKept) {

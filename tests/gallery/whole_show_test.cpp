@@ -60,6 +60,36 @@ TEST_F(Followers, StayWhileTheyAreLockedAndHoldUpNoCut) {
   EXPECT_EQ(last_cut().second, "v1/cam2");
 }
 
+TEST_F(Followers, GetWhatWasBookedWhileTheyWereLocked) {
+  studio.press(Lock{kClean}, "ben");
+  const FrameNumber frame = book(studio, to(3));
+  studio.press(Lock{kClean, false}, "ben");
+  EXPECT_THAT(last_cut(), testing::Pair(frame, "v1/cam3"));
+}
+
+TEST(NewFollower, GetsItsLeadersBookings) {
+  Studio studio;
+  const FrameNumber frame = book(studio, to(3));
+  apply_text(studio, replaced(text_at(studio), R"({ name = "out1")",
+                              R"({ name = "clean", follows = "out1" }, { name = "out1")"));
+  EXPECT_EQ(studio.view().view->outputs.at(kClean).cut_at(frame).second.cameras, to(3).at(kOutput));
+}
+
+TEST(WidestSalvo, FiresThoughAnOutputOfItHasAFollower) {
+  Studio studio("", "", 0.02);
+  std::string outputs = R"({ name = "clean", follows = "out1" }, )";
+  Changes all = to(2);
+  while (all.size() < kMaxSalvoOutputs) {
+    const std::string name = fmt::format("more{}", all.size());
+    outputs += fmt::format(R"({{ name = "{}", initial = "v1/cam1" }}, )", name);
+    all[id_of("home/" + name)] = all.at(kOutput);
+  }
+  apply_text(studio, replaced(text_at(studio), R"({ name = "out1")", outputs + R"({ name = "out1")"));
+  const FrameNumber frame = book(studio, all);
+  studio.world.run_for(200ms);
+  EXPECT_EQ(studio.view().view->outputs.at(kClean).cut_at(frame).first, frame);
+}
+
 TEST(IdleCameras, RaiseNothingUntilTheyAreAskedFor) {
   Studio studio(R"({ at_s = 0, do = "camera_off", camera = "v1/cam3" })");
   studio.world.run_for(2s);

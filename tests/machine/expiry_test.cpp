@@ -157,5 +157,51 @@ TEST(Overtaking, GoesByTheClientsDatesWhereTheDeskGaveTheNumbers) {
   EXPECT_EQ(refusal_of_one_older_by(40ms), Reason::kNone) << "a client's clock may stray that far";
 }
 
+/// As that desk would number a command that Anna's client dated.
+JudgedCommand through(Machine& machine, const std::string& desk, Duration pressed, const Action& action) {
+  JudgedCommand judged = machine.judged("anna" + desk, action);
+  judged.command.operator_name = "anna";
+  judged.command.order = {.pressed = Rate{}.capture(kStart) + pressed,
+                          .is_numbered_by_client = desk.empty(),
+                          .client = hash_of_sender("anna")};
+  return judged;
+}
+
+TEST(Overtaking, GoesByDatesThroughAnyDesksUnlessTheClientNumberedBoth) {
+  const std::vector<std::pair<Action, Action>> newer_and_older{{take(kOut1, 7), take(kOut1, 8)},
+                                                               {preview(kOut1, 7), preview(kOut1, 8)},
+                                                               {Lock{kOut1}, Lock{kOut1, false}},
+                                                               {exact(kOut1, 7, kBooked), CancelAt{kBooked}}};
+  for (const std::string first : {"", "@a/desk", "#a/desk"}) {
+    for (const std::string second : {"", "@a/desk", "@b/desk"}) {
+      for (const auto& [newer, older] : newer_and_older) {
+        Machine machine;
+        ASSERT_EQ(machine.apply(through(machine, first, 0ms, newer)).result, Result::kAck);
+        EXPECT_EQ(machine.apply(through(machine, second, -200ms, older)).reason,
+                  first.empty() && second.empty() ? Reason::kNone : Reason::kOvertaken)
+            << first << ", " << second << ", " << older.index();
+      }
+    }
+  }
+}
+
+TEST(Overtaking, AWarmTakeLandsAfterItsClientsColdOneThroughAnotherDesk) {
+  Machine machine;
+  const FrameNumber cold = machine.apply(through(machine, "@a/desk", 0ms, take(kOut1, 9))).frame;
+  EXPECT_EQ(machine.apply(through(machine, "@b/desk", 50ms, take(kOut1, 2))).frame, cold + 1);
+}
+
+TEST(Expiry, TheLongestPatienceIsKeptAndARetryWithinItCutsOnce) {
+  Machine machine;
+  JudgedCommand stuck = machine.judged("anna", exact(kOut1, 7, kBooked));
+  JudgedCommand retried = machine.judged("anna", exact(kOut2, 7, kBooked));
+  const Answer first = machine.apply(retried);
+  stuck.command.patience = retried.command.patience = kMaxPatience;
+  machine.tick += Rate{}.frames_in(kMaxPatience) - 5;
+  EXPECT_EQ(machine.apply(stuck).result, Result::kAck);
+  EXPECT_EQ(machine.apply(stuck).frame, kBooked);
+  EXPECT_EQ(machine.apply(retried), first);
+}
+
 }  // namespace
 }  // namespace framelock

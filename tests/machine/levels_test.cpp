@@ -65,8 +65,13 @@ TEST_F(Levels, APreviewOfOneLeavesThePreviewOfTheOther) {
   tick += 500;
   EXPECT_EQ(previewed(), both(7, 9));
   EXPECT_EQ(press("carl", split(7, 9)).frame, tick);
-  press("anna", Preview{{{kOut1, {}}}});
+  JudgedCommand clear = judged("anna", Preview{{{kOut1, {}}}});
+  clear.command.only_own = true;
+  apply(clear);
   EXPECT_EQ(previewed(), both(0, 9));
+  press("anna", Preview{split(7, 0).changes});
+  press("anna", Preview{{{kOut1, {}}}});
+  EXPECT_TRUE(previewed().empty());
 }
 
 RC_GTEST_PROP(EachLevel, ShowsTheLastTakeThatNamedIt, ()) {

@@ -121,6 +121,8 @@ TEST_F(MachineTest, RetryGetsTheFirstAnswerAndThenUnknown) {
   std::get<Take>(command.command.action).not_after = tick + 50;
   EXPECT_EQ(apply(command), first);
   tick += kAnswerLifeFrames;
+  EXPECT_EQ(apply(command), first);
+  tick += state.rate.frames_in(kRecordLife - kAnswerLife);
   EXPECT_EQ(apply(command).reason, Reason::kForgotten);
   EXPECT_EQ(state.commands, 1);
 }
@@ -150,7 +152,7 @@ TEST_F(MachineTest, SenderKeepsItsOrderThroughAColdStartForAsLongAsItsAnswersLas
   tick += 100;
   lost.command.pressed = tick;  // A retry with no date is dated as it arrives.
   EXPECT_EQ(apply(lost).reason, Reason::kOvertaken);
-  tick += state.rate.frames_in(kAnswerLife);
+  tick += state.rate.frames_in(kRecordLife);
   press("ben", take(kOut2, 1));
   EXPECT_TRUE(state.outputs.at(kOut1).last_commands.empty());
 }

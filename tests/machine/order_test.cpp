@@ -23,7 +23,7 @@ TEST(Turns, ACommandBeforeItsTurnLeavesNoTrace) {
   EXPECT_EQ(machine.apply(unlock).result, Result::kAck);
   EXPECT_EQ(machine.state.outputs.at(kOut1).locked_by, "");
 
-  machine.tick += 2 * kAnswerLifeFrames;
+  machine.tick += Rate{}.frames_in(kRecordLife);
   machine.press("ben", preview(kOut1, 7));
   EXPECT_TRUE(machine.state.turns.empty());
 }
@@ -76,23 +76,35 @@ TEST(State, AtEveryLimitFitsAMessage) {
                    .id = id,
                    .operator_name = id.sender,
                    .kept = std::vector<Level>(kMaxLevels),
-                   .lost = Sources(kMaxLevels, source)};
+                   .lost = Sources(kMaxLevels, source),
+                   .with_leader = WithLeader::kWholly,
+                   .borrowed = std::vector<Level>(kMaxLayers),
+                   .client = kLongest,
+                   .pressed = ShowTime::max()};
   ScheduleState state;
   for (std::uint32_t number = 0; number < kMaxProductionOutputs; ++number) {
     OutputState& output = state.outputs[Id{number}];
-    output.previews.assign(kMaxLevels * kMaxPreviewsPerLevel, {0, source, id, kForever});
+    output.previews.assign(kMaxLevels * kMaxPreviewsPerLevel,
+                           {0, source, {}, kForever, kForever, kLongest, true});
+    // Only the one that stands on each level keeps its sender.
+    for (std::size_t level = 0; level < kMaxLevels; ++level) output.previews[level].id = id;
     output.locked_by = id.sender;
   }
   OutputState& output = state.outputs.begin()->second;
-  for (FrameNumber frame = 0; frame < FrameNumber{kMaxCuts + kMaxBookings}; ++frame)
+  for (FrameNumber frame = 0; frame < FrameNumber{kMaxCuts + kMaxBookingsWithCopies}; ++frame)
     output.cuts[kStart + frame] = cut;
-  // Each cut has a sender and a connection. Those that wait, and those of each history, are at their limit.
-  const std::size_t last_commands = 2 * kMaxCuts * ((kAnswerLife + 2 * kMaxPressAhead) / kHistory + 2);
-  for (std::size_t each = 0; each < last_commands; ++each)
-    output.last_commands[kLongest - each] = {kLongest, kForever, kForever, ShowTime::max()};
+  // Each cut has a sender, a client and a connection. Those that wait, and those of each history, are at
+  // their limit.
+  const std::size_t cuts = kMaxCuts * ((kRecordLife + 2 * kMaxPressAhead) / kHistory + 2);
+  for (std::size_t each = 0; each < cuts; ++each) {
+    output.last_commands[kLongest - 3 * each] = {.sequence = kLongest, .tick = kForever};
+    output.last_commands[kLongest - 3 * each - 1] = {
+        .frame = kForever, .tick = kForever, .pressed = ShowTime::max()};
+    output.last_commands[kLongest - 3 * each - 2] = {.frame = kForever};
+  }
   for (std::size_t each = 0; each < kMaxAnswers; ++each) {
     state.answers[{{id.sender, kLongest - each}, 0xffff'ffff, kForever}] = {
-        kForever, kForever, {}, {}, kForever};
+        kForever, kForever, {}, {}, kForever, {}, 0xffff'ffff};
     state.turns[kLongest - each] = kForever;
   }
   EXPECT_LT(encode(state).size() + schedule::kMaxReportedBatchBytes, kMaxMessageBytes);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "machine/fixture.h"
+#include "schedule/view.h"
 
 namespace framelock {
 namespace {
@@ -108,6 +109,40 @@ TEST(CancelAtAFrame, OnAnyOutputCallsOffAllOrNone) {
   EXPECT_EQ(machine.press("anna", CancelAt{frame}).result, Result::kAck);
   EXPECT_EQ(machine.on_air(kOut1, frame), camera(1));
   EXPECT_EQ(machine.on_air(kOut3, frame), camera(3));
+}
+
+TEST(Previews, AClearLeavesNoneWhoeverSetThem) {
+  Machine machine;
+  machine.press("anna", preview(kOut1, 7));
+  machine.press("ben", preview(kOut1, 8));
+  machine.press("anna", Preview{{{kOut1, {}}}});
+  EXPECT_EQ(machine.press("anna", Take{{{kOut1, {}}}}).reason, Reason::kNothingOnPreview);
+}
+
+void preview_only_own(Machine& machine, const std::string& sender, const Preview& action) {
+  JudgedCommand judged = machine.judged(sender, action);
+  judged.command.only_own = true;
+  EXPECT_EQ(machine.apply(judged).result, Result::kAck);
+}
+
+TEST(Previews, OneThatIsOnlyItsSendersLeavesAnothersAndLapses) {
+  Machine machine;
+  const auto seen = [&] { return view_of(machine.state, machine.tick).outputs.at(kOut1); };
+  machine.press("ben", preview(kOut1, 8));
+  preview_only_own(machine, "anna", preview(kOut1, 7));
+  EXPECT_EQ(seen().side_previews, std::set{camera(7)});
+  preview_only_own(machine, "anna", Preview{{{kOut1, {}}}});
+  EXPECT_TRUE(seen().side_previews.empty());
+  for (std::size_t tab = 0; tab < 2 * kMaxPreviewsPerLevel; ++tab)
+    preview_only_own(machine, std::to_string(tab), preview(kOut1, 7));
+  EXPECT_EQ(seen().preview, Sources{camera(8)});
+  for (const Previewed& each : machine.state.outputs.at(kOut1).previews)
+    EXPECT_EQ(each.id.sender.empty(), each.until != kForever);
+  EXPECT_FALSE(needs_tidying(machine.state, machine.tick + 100));
+  machine.tick += Rate{}.frames_in(kSidePreviewLife);
+  ASSERT_TRUE(needs_tidying(machine.state, machine.tick));
+  apply_slot(machine.state, machine.tick, 0, {.is_for_tidying = true});
+  EXPECT_TRUE(seen().side_previews.empty());
 }
 
 }  // namespace

@@ -742,12 +742,16 @@ describe("a press acts on what the operator chose", () => {
     assert.deepEqual(await previewLeftOf([null, "v1/cam2"]), [null, "v1/cam2"]);
   });
 
-  test("the schedule keeps a tab's preview beside another operator's", { todo: true }, async () => {
+  test("the schedule keeps a tab's preview beside another operator's", async () => {
     await anna.press("ArrowDown", "ArrowDown", "1");
     await isPreviewed("world/out3", "v1/cam1");
     await show.call("/v1/previews", { changes: { "world/out3": ["v2/cam2"] } }, tokens.ben);
     await anna.says("#other-preview", "ben has lined up");
-    assert.match(JSON.stringify(await show.output("world/out3")), /v1\/cam1/);
+    const beside = async () => String((await show.output("world/out3")).side_previews);
+    await eventually(async () => (await beside()) === "v1/cam1");
+    await sleep(6000);
+    assert.equal(await beside(), "v1/cam1");
+    assert.deepEqual((await show.output("world/out3")).preview, ["v2/cam2"]);
   });
 
   test("a take that is refused leaves both layers lined up, and a lock names its holder", async () => {

@@ -72,6 +72,14 @@ TEST_F(Queue, OneOnOfferComesBackOnlyIfItsTickIsCommittedWithoutIt) {
   EXPECT_THAT(line(), ElementsAre(1, 2));
 }
 
+TEST_F(Queue, ARetryIsNotGivenAnAnswerThatMemoryHasDamaged) {
+  const Command retried = command(1);
+  commit({retried});
+  machine.state.answers.begin()->second.frame ^= 64;
+  add(retried);
+  EXPECT_THAT(answers(machine.tick), IsEmpty());
+}
+
 TEST_F(Queue, AnAnswerWaitsForTwoDisksAndIsGivenOnce) {
   const Command taken = command(1);
   add(taken);

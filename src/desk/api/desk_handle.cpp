@@ -41,7 +41,7 @@ DeskHandle::DeskHandle(Desk& desk, const Platform& clock, ServiceThread& thread)
         thread_.post([this, show = desk_.shared_show()] { follow_show(show); });
     });
     std::erase_if(former_shows_,
-                  [&](const FormerShow& former) { return now() >= former.ended + kAnswerLife; });
+                  [&](const FormerShow& former) { return now() >= former.ended + kRecordLife; });
   });
 }
 

@@ -44,7 +44,7 @@ std::string sound_fields(const Show& show, const Output& output, const Sources& 
   if (output.sound.empty()) return "";
   Sources heard;
   for (std::size_t level = 0; level < output.sound.size() && !sources.empty(); ++level)
-    heard.push_back(sound_on(show, output, sources, level));
+    heard.push_back(heard_on(show, output, sources, level).source);
   return fmt::format(R"({},"heard":{})",
                      sound_field(show, output, "sound", sources, sources.empty() ? kNotNamed : kFollow),
                      report_sources(show, heard));
@@ -286,15 +286,17 @@ OutputReport report_output(const Snapshot& snapshot, const Output& output) {
     add_item(report.cuts, text);
     add_item(cut.is_booking() && frame != program->first ? report.bookings : report.unbooked_cuts, text);
   }
-  report.fields = fmt::format(
-      R"("name":{},"production":{},"live":{},"program":{},"preview":{},{},)"
-      R"("locked_by":{},"lost":{},"air":{})",
-      json_string(output.name), json_string(show.name_of(output.production)),
-      program != nullptr && snapshot.is_live(output.production),
-      report_sources(show, cameras_in(output, on_air)) + sound_fields(show, output, on_air),
-      report_preview(show, output, view.preview), previewer_fields(view), text_or_null(view.locked_by),
-      program == nullptr ? "[]" : report_sources(show, lost_sources(output, program->second)),
-      report_air(lookup(*snapshot.airs, output.id)));
+  report.fields =
+      fmt::format(R"("name":{},"production":{},"live":{},"program":{},"preview":{},{},)"
+                  R"("side_previews":{},"locked_by":{},"lost":{},"air":{})",
+                  json_string(output.name), json_string(show.name_of(output.production)),
+                  program != nullptr && snapshot.is_live(output.production),
+                  report_sources(show, cameras_in(output, on_air)) + sound_fields(show, output, on_air),
+                  report_preview(show, output, view.preview), previewer_fields(view),
+                  report_sources(show, Sources(view.side_previews.begin(), view.side_previews.end())),
+                  text_or_null(view.locked_by),
+                  program == nullptr ? "[]" : report_sources(show, lost_sources(output, program->second)),
+                  report_air(lookup(*snapshot.airs, output.id)));
   return report;
 }
 

@@ -14,7 +14,7 @@ namespace framelock {
 namespace {
 
 constexpr std::int64_t kMaxJsonInteger = (std::int64_t{1} << 53) - 1;
-constexpr std::int64_t kMaxPatienceMs = 60'000;
+constexpr std::int64_t kMaxPatienceMs = kMaxPatience / 1ms;
 /// Times past the year 2200 are refused, since in nanoseconds they would soon overflow.
 constexpr ShowTime kLastTime{std::chrono::years(230)};
 constexpr int kMaxJsonDepth = 8;
@@ -417,6 +417,7 @@ Press read_command(const Show& show, const Grant& grant, std::string_view type, 
       read_action(show, grant, type, fields, press.pressed_frame ? press.pressed_frame : now, press);
   if (const auto ms = fields.integer("patience_ms", kMaxPatienceMs))
     press.patience = std::chrono::milliseconds(*ms);
+  press.only_own = type == "preview" && fields.find("only_own") != nullptr && fields.flag("only_own");
   fields.reject_unknown_keys();
   if (fields.find("salvo") != nullptr) press.salvo = fields.text("salvo");
   require_production(show, grant, press.production);

@@ -126,7 +126,12 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
   if (adoption().is_before(show.version) && are_peers_ready(now)) {
     Adopt& adopt = batch.adopt.emplace(Adopt{show.version, show.digest, show.rate});
     Changes initial;
-    for (const Id output : production.outputs) initial[output] = show.outputs.at(output).initial;
+    std::map<Id, Id>& leaders = adopt.leaders.emplace();
+    for (const Id id : production.outputs) {
+      const Output& output = show.outputs.at(id);
+      initial[id] = output.initial;
+      if (output.leader != Id{}) leaders[id] = output.leader;
+    }
     adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
     adopt.objections = objections(show);
     offered_version_ = list_outputs(show, production, member_.state(), adopt) ? show.version : 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "schedule/checksum.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -55,10 +56,12 @@ class Shares {
 std::optional<Remembered> outcome_of(const ScheduleProgress& schedule, const PendingCommand& pending) {
   const ScheduleState& state = schedule.state;
   const FrameNumber pressed = pending.command.pressed;
-  if (const Remembered* first = first_answer(state, pending.key, pressed)) return *first;
+  // An answer that memory has damaged is left to the other routers.
+  if (const Remembered* first = first_answer(state, pending.key, pressed))
+    return is_intact(*first) ? std::optional(*first) : std::nullopt;
   // `unknown` promises nothing, so it waits for no disk.
   if (pressed < state.remembers ||
-      (pending.command.may_be_misread && answer_under(state, pending.key.id) != nullptr))
+      (pending.command.may_be_misread && is_in_use(state, pending.key.id, pressed)))
     return Remembered{pressed, schedule::kNoTick, Result::kUnknown, Reason::kForgotten};
   // Such a command leaves no trace in the state.
   if (pending.offered != schedule::kNoTick && pending.offered <= schedule.committed &&

@@ -191,6 +191,7 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
     batch.holders = leasing_.changes_of_holders(now_);
     batch.follows_another_log =
         usher_.is_seated() && log_.follows_another_log(id_) && !member_.state().log.follows_another_log;
+    batch.is_for_tidying = needs_tidying(member_.state(), tick);
     usher_.offer(batch);
     if (!batch.empty()) settings_offered_ = tick;
   }

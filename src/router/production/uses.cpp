@@ -95,6 +95,18 @@ std::vector<std::string> work_on(const std::string& output, const OutputState& h
   return work;
 }
 
+/// Empty unless an acknowledged take that is no booking has yet to air there. A follower's is its leader's.
+std::optional<std::string> waiting_take_on(const std::string& output, const OutputState& held,
+                                           FrameNumber from) {
+  for (auto at = held.cuts.lower_bound(from); at != held.cuts.end(); ++at) {
+    const auto& [frame, cut] = *at;
+    if (!cut.is_booking() && !cut.fallback && cut.operator_name != kShowFileOperator &&
+        cut.with_leader != WithLeader::kWholly)
+      return fmt::format("{} has a take by {} that waits for frame {}", output, cut.operator_name, frame);
+  }
+  return std::nullopt;
+}
+
 void object_to_change(const OutputChange& change, const OutputState& held, FrameNumber from, bool is_off_air,
                       std::vector<std::string>& objections) {
   for (auto at = cut_in_force(held.cuts, from - 1); at != held.cuts.end(); ++at) {
@@ -123,8 +135,10 @@ std::vector<std::string> find_uses(const Show& running, const Show& next, const 
       object_to_change(change, held, from, is_off_air, all);
       continue;
     }
-    for (const std::string& work : work_on(output->name, held, from))
-      all.push_back(work + ", so it cannot be removed yet");
+    std::vector<std::string> work = work_on(output->name, held, from);
+    if (const auto take = waiting_take_on(output->name, held, from); take && !is_off_air)
+      work.push_back(*take);
+    for (const std::string& each : work) all.push_back(each + ", so it cannot be removed yet");
   }
   std::set<std::string> seen;
   std::erase_if(all, [&](const std::string& objection) { return !seen.insert(objection).second; });
@@ -193,7 +207,11 @@ bool would_object(const Show& running, const ScheduleState& state, const Command
   }
   return std::ranges::any_of(changes_in(state, command), [&](const auto& named) {
     const auto change = change_of(named.first);
-    if (!change || change->ends_output()) return change && command.is_booking();
+    if (!change) return false;
+    if (change->ends_output()) {
+      return command.is_booking() ||
+             (std::holds_alternative<Take>(command.action) && !command.adds_follower(named.first));
+    }
     std::vector<std::string> objections;
     change->object_to(named.second, "", objections);
     return !objections.empty();

@@ -30,7 +30,9 @@ void Watchers::tell(MonoTime now, const ScheduleState& state, FrameNumber commit
     const bool is_thorough = now >= next_look_;
     if (is_thorough) next_look_ = now + kLookEvery;
     const std::uint64_t before = told_.digest();
-    told_.apply(change.emplace(told_.change_to(state, is_thorough)));
+    const ViewChange whole = told_.change_to(state, is_thorough);
+    change = told_.shortened(whole, state);
+    told_.apply(whole);
     if (!has_moved && told_.digest() == before) change.reset();
   }
   // The others may have gone on without this router, so its word is only as fresh as its last tick.

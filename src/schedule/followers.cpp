@@ -1,0 +1,161 @@
+#include "schedule/followers.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "schedule/fallback.h"
+#include "show/show.h"
+
+namespace framelock {
+namespace {
+
+/// Null unless there is such an output, and the other can follow it.
+const OutputState* find_leader(const ScheduleState& state, const OutputState& follower, Id id) {
+  const OutputState* leader = id != Id{} ? lookup(state.outputs, id) : nullptr;
+  return leader != nullptr && leader != &follower && leader->layers() == follower.layers() ? leader : nullptr;
+}
+
+bool keeps(const Switch& cut, std::size_t level) { return std::ranges::count(cut.kept, level) > 0; }
+
+/// Whether an operator cuts a picture with it. Sound, fallbacks and a show file's cuts are each output's own.
+bool is_followed(const Switch& cut, std::size_t layers) {
+  return !cut.fallback && !cut.id.sender.empty() && cut.id.sender != kShowFileOperator &&
+         std::cmp_less(std::ranges::count_if(cut.kept, [&](Level level) { return level < layers; }), layers);
+}
+
+/// What an operator last put on that layer, even if a fallback stands in for it.
+Id chosen_on(const Switch& cut, Level layer) {
+  const Id lost = stands_in_for(cut, layer);
+  return lost != kNotNamed ? lost : cut.cameras[layer];
+}
+
+Switch copy_for(const OutputState& follower, Switch cut) {
+  cut.cameras.resize(follower.levels());
+  std::erase_if(cut.kept, [&](Level level) { return level >= follower.layers(); });
+  for (std::size_t level = follower.layers(); level < follower.levels(); ++level)
+    cut.kept.push_back(static_cast<Level>(level));
+  cut.with_leader = WithLeader::kWholly;
+  return cut;
+}
+
+/// Adds the leader's takes that passed the follower by.
+void copy_missed_cuts(const ScheduleState& state, const OutputState& leader, OutputState& follower,
+                      FrameNumber from) {
+  std::optional<std::size_t> bookings;  // Counting reads the whole state.
+  bool has_rejoined = false;
+  for (auto at = leader.cuts.lower_bound(from); at != leader.cuts.end(); ++at) {
+    const auto& [frame, cut] = *at;
+    if (!is_followed(cut, leader.layers())) continue;
+    Switch* own = lookup(follower.cuts, frame);
+    const bool is_missing = own == nullptr || own->fallback;
+    has_rejoined |= cut.is_booking() || (!is_missing && own->with_leader != WithLeader::kNo);
+    if (!has_rejoined) continue;
+    if (!is_missing) {
+      own->with_leader = std::max(own->with_leader, WithLeader::kInPart);
+      continue;
+    }
+    if (!bookings) bookings = count_bookings(state);
+    if (++*bookings > kMaxBookingsWithCopies) return;
+    follower.cuts[frame] = copy_for(follower, cut);
+    void_fallbacks_after(follower.cuts, frame);
+  }
+}
+
+/// A new show file may call off a leader's cut for the sake of its sound, which the follower's does not name.
+void drop_orphans(const OutputState& leader, Cuts& cuts, FrameNumber from) {
+  for (auto at = cuts.lower_bound(from); at != cuts.end();) {
+    const bool is_orphan = at->second.with_leader == WithLeader::kWholly && !leader.cuts.contains(at->first);
+    at = is_orphan ? cuts.erase(at) : std::next(at);
+  }
+}
+
+/// Gives the layers that the take left to the follower's last cut again.
+void give_back_layers(Switch& cut) {
+  std::ranges::copy(std::exchange(cut.borrowed, {}), std::back_inserter(cut.kept));
+  std::ranges::sort(cut.kept);
+}
+
+/// A layer that is in step already, and that the leader's cut leaves, is left too. It may be on a fallback.
+void borrow_layers(const Switch& before, Switch& cut, const Switch& leaders, std::size_t layers) {
+  for (Level layer = 0; layer < std::min(layers, kMaxLayers); ++layer) {
+    const Id wanted = chosen_on(leaders, layer);
+    if (!keeps(cut, layer) || (keeps(leaders, layer) && chosen_on(before, layer) == wanted)) continue;
+    std::erase(cut.kept, layer);
+    cut.borrowed.push_back(layer);
+    cut.cameras[layer] = wanted;
+  }
+}
+
+}  // namespace
+
+void add_followers(const ScheduleState& state, const Command& take, Changes& changes) {
+  std::map<Id, Id> leaders = take.leaders;
+  // Its desk may not know of them all.
+  if (take.version != state.adoption.version) {
+    for (const auto& [id, output] : state.outputs) {
+      if (output.leader.value_or(Id{}) != Id{}) leaders[id] = *output.leader;
+    }
+  }
+  if (leaders.empty()) return;
+  std::erase_if(changes, [&](const auto& change) { return take.adds_follower(change.first); });
+  const Changes named = changes;
+  for (const auto& [id, by_desk] : leaders) {
+    const OutputState* follower = lookup(state.outputs, id);
+    if (follower == nullptr || !follower->locked_by.empty()) continue;
+    const Id leader = follower->leader.value_or(by_desk);
+    const Sources* pictures = lookup(named, leader);
+    if (pictures == nullptr || find_leader(state, *follower, leader) == nullptr) continue;
+    for (std::size_t layer = 0; layer < follower->layers(); ++layer) {
+      if (!is_named(*pictures, layer)) continue;
+      Sources& own = changes.try_emplace(id, follower->layers(), kNotNamed).first->second;
+      if (layer < own.size() && own[layer] == kNotNamed) own[layer] = (*pictures)[layer];
+    }
+  }
+}
+
+void adopt_leaders(ScheduleState& state, FrameNumber tick, const std::map<Id, Id>& leaders) {
+  for (auto& [id, output] : state.outputs) {
+    const Id leader = leaders.contains(id) ? leaders.at(id) : Id{};
+    if (std::exchange(output.leader, leader) == leader) continue;
+    for (auto& [frame, cut] : output.cuts) {
+      cut.with_leader = WithLeader::kNo;
+      cut.borrowed.clear();
+    }
+  }
+  keep_all_in_step(state, tick);
+}
+
+void learn_leaders(ScheduleState& state, const Command& command) {
+  if (command.version != state.adoption.version) return;
+  for (const auto& [id, leader] : command.leaders) {
+    OutputState* follower = lookup(state.outputs, id);
+    if (follower != nullptr && !follower->leader) follower->leader = leader;
+  }
+}
+
+void keep_in_step(ScheduleState& state, OutputState& follower, FrameNumber from) {
+  const OutputState* leader = find_leader(state, follower, follower.leader.value_or(Id{}));
+  if (leader == nullptr) return;
+  from = std::max(from, follower.cuts.begin()->first + 1);
+  const std::size_t layers = follower.layers();
+  drop_orphans(*leader, follower.cuts, from);
+  if (follower.locked_by.empty()) copy_missed_cuts(state, *leader, follower, from);
+  for (auto at = follower.cuts.lower_bound(from); at != follower.cuts.end(); ++at) {
+    Switch& cut = at->second;
+    const Switch* leaders = lookup(leader->cuts, at->first);
+    give_back_layers(cut);
+    if (leaders == nullptr || !is_followed(*leaders, layers) || cut.fallback) {
+      cut.with_leader = WithLeader::kNo;
+    } else if (cut.with_leader != WithLeader::kNo) {
+      borrow_layers(std::prev(at)->second, cut, *leaders, layers);
+    }
+    follow_on(std::prev(at)->second, cut, layers);
+  }
+}
+
+void keep_all_in_step(ScheduleState& state, FrameNumber tick) {
+  const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
+  for (auto& output : state.outputs) keep_in_step(state, output.second, unleased);
+}
+
+}  // namespace framelock
