@@ -29,6 +29,7 @@ SEARCHES = (
     ("rise", 0, 20),
     ("odd", 0, 20),
     ("moves", 0, 300),
+    ("snapshots", 0, 300),
     ("storm", 300, 20_000),
 )
 LEASE_SEARCHES = (("leases", 0, 20_000),)

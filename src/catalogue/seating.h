@@ -1,6 +1,7 @@
 // What nodes say to each other about which routers hold each schedule (docs/moves.md).
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <cstdint>
@@ -19,6 +20,15 @@ struct Seating {
   std::array<Id, 3> routers{};
 
   auto operator<=>(const Seating&) const = default;
+
+  /// Whether seats of that era on those routers are surely not the schedule's. A power cut can undo one
+  /// change that nodes have heard of, but never two.
+  bool rules_out(std::uint64_t their_era, const std::array<Id, 3>& theirs) const {
+    const auto has_left = [&](Id router) {
+      return router != Id{} && std::ranges::count(routers, router) == 0;
+    };
+    return generation != 0 && era == their_era && std::ranges::count_if(theirs, has_left) >= 2;
+  }
 };
 
 /// Topic::kSeatingsRequest.

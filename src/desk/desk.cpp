@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "as_run/fetch.h"
+#include "desk/answer_witness.h"
 #include "desk/commands.h"
 #include "desk/start_orders.h"
 #include "desk/status_round.h"
@@ -14,6 +15,7 @@ struct Desk::Parts {
   explicit Parts(Node& node)
       : tokens(node),
         commands(node, tokens),
+        witness(node, node.records()),
         views(node),
         orders(node),
         air(node),
@@ -28,7 +30,12 @@ struct Desk::Parts {
     if (message.topic == Topic::kAnswer) {
       const auto replies = decode<Replies>(message.body);
       if (!replies) return false;
+      if (!replies->answers.empty()) witness.note(replies->production, replies->answered);
       commands.on_replies(*replies);
+    } else if (message.topic == Topic::kInquiry) {
+      const auto inquiry = decode<schedule::Inquiry>(message.body);
+      if (!inquiry) return false;
+      witness.on_inquiry(now, message.from, *inquiry);
     } else if (message.topic == Topic::kView) {
       auto bulletin = decode<ViewMessage>(message.body);
       if (!bulletin) return false;
@@ -53,6 +60,7 @@ struct Desk::Parts {
 
   TokenSync tokens;
   DeskCommands commands;
+  AnswerWitness witness;
   DeskViews views;
   StartOrders orders;
   AirWatch air;
@@ -117,7 +125,7 @@ MonoTime Desk::on_poll(MonoTime now) {
   return std::min({parts_->commands.poll(now), parts_->views.poll(now), parts_->air.poll(now),
                    parts_->sound.poll(now), parts_->pages.poll(now), parts_->statuses.poll(now),
                    parts_->as_run.poll(now), parts_->proxies.poll(now), parts_->tokens.poll(now),
-                   parts_->orders.poll(now, shared_views())});
+                   parts_->orders.poll(now, shared_views()), parts_->witness.poll(now)});
 }
 
 void Desk::on_status(MonoTime now, Status& status) {

@@ -55,6 +55,8 @@ enum class Topic : std::uint8_t {
   kEra,              ///< The way back.
   kSeatingsRequest,  ///< Any node to router.
   kSeatings,         ///< The way back.
+  kInquiry,          ///< Router to desk: asks how far its answers go.
+  kTestimony,        ///< The way back.
   kSeatCall,         ///< Router to a router that may be given a seat.
   kSeatAnswer,       ///< The way back.
   kPushOrders,       ///< Router to the others of its hub.

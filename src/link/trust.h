@@ -38,6 +38,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kHistoryRequest:
     case Topic::kSoundRequest:
     case Topic::kWatch:
+    case Topic::kTestimony:
       return role == Role::kDesk;
     case Topic::kSchedule:
     case Topic::kSightings:
@@ -54,6 +55,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kFoundingAnswer:
     case Topic::kEraRequest:
     case Topic::kEra:
+    case Topic::kInquiry:
     case Topic::kSeatCall:
     case Topic::kSeatAnswer:
       return role == Role::kRouter;
@@ -65,8 +67,9 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kPlacement:
     case Topic::kAllowances:
       return role == Role::kReceiver;
-    case Topic::kNack:
     case Topic::kSeatings:
+      return role != Role::kDesk;
+    case Topic::kNack:
       return role == Role::kRouter || role == Role::kReceiver;
     case Topic::kSubscriptions:
       return role == Role::kRouter || role == Role::kDesk;

@@ -248,6 +248,7 @@ void Node::set_on_version(std::function<void(VersionPtr)> on_version) {
 
 const Latest<Timebase>& Node::shared_timebase() const { return parts_->timebase; }
 Host& Node::host() const { return parts_->setup.host; }
+Records& Node::records() const { return parts_->setup.records; }
 const Keyring& Node::keyring() const { return parts_->setup.keyring; }
 const PublicKey& Node::show_key() const { return parts_->versions.show_key; }
 const Show& Node::show() const { return *parts_->setup.show; }

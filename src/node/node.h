@@ -63,6 +63,7 @@ class Node : public Actor {
   VersionPtr version() const;
   const Latest<Timebase>& shared_timebase() const;
   Host& host() const;
+  Records& records() const;
   const Keyring& keyring() const;
   const PublicKey& show_key() const;
 

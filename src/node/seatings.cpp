@@ -11,11 +11,19 @@ namespace framelock {
 namespace {
 
 constexpr const char* kRecord = "show/seats";
+constexpr const char* kLeftRecord = "show/seats-left";
 constexpr Duration kAskAgainAfter = 200ms;
 
 std::uint32_t hash_of(const SeatingTable& table) {
   const Buffer bytes = encode(table);
   return table.schedules.empty() ? 0 : XXH32(bytes.data(), bytes.size(), 0);
+}
+
+/// An ordered era that is only on record may never run, so it unseats nobody until it has.
+bool is_left_out(const NodeConfig& node, const Seating& before, const Seating& running) {
+  const bool may_have_been_seated =
+      is_among(before.routers, node.id) || (before.generation == 0 && was_ordered(before.era));
+  return node.role == Role::kRouter && may_have_been_seated && !is_among(running.routers, node.id);
 }
 
 }  // namespace
@@ -24,7 +32,8 @@ Seatings::Seatings(Node& node, Records& records)
     : node_(node),
       records_(records),
       table_(decode<SeatingTable>(records.get(kRecord).value_or(Buffer())).value_or(SeatingTable{})),
-      digest_(hash_of(table_)) {}
+      digest_(hash_of(table_)),
+      left_(decode<std::set<Id>>(records.get(kLeftRecord).value_or(Buffer())).value_or(std::set<Id>())) {}
 
 void Seatings::on_file(ShowPtr file) {
   file_ = std::move(file);
@@ -33,10 +42,15 @@ void Seatings::on_file(ShowPtr file) {
   if (file_->version != 0 && std::erase_if(table_.schedules, is_over) > 0) save();
 }
 
+void Seatings::seat_first_version() {
+  if (file_->version != 1) return;
+  for (const auto& [id, production] : file_->productions) learn(id, {.routers = production.wanted});
+}
+
 bool Seatings::has_ended(Id schedule, const Seating& seating) const {
   if (schedule == catalogue::kId) return seating.era < catalogue_era_of(file_->version);
   const Production* production = lookup(file_->productions, schedule);
-  return production == nullptr || seating.era < first_era(production->added);
+  return production == nullptr || (production->added > 1 && seating.era < first_era(production->added));
 }
 
 ShowPtr Seatings::take_show() {
@@ -54,9 +68,15 @@ Seating Seatings::of(Id schedule) const {
 void Seatings::learn(Id schedule, const Seating& seating) {
   const Seating known = of(schedule);
   if (seating <= known || has_ended(schedule, seating)) return;
+  if (seating.generation != 0 && is_left_out(node_.self(), known, seating) && left_.insert(schedule).second)
+    records_.put(kLeftRecord, encode(left_), {});
   have_moved_ |= seating.routers != known.routers;
   table_.schedules[schedule] = seating;
   save();
+}
+
+void Seatings::note_return(Id schedule) {
+  if (left_.erase(schedule) > 0) records_.put(kLeftRecord, encode(left_), {});
 }
 
 void Seatings::save() {
@@ -70,17 +90,17 @@ bool Seatings::has_news_of(MonoTime now, Id router) const {
   return link.up && source != nullptr && source->merged == link.versions.seats;
 }
 
-std::uint64_t Seatings::era_at(Id receiver, Id schedule) const {
-  const Source* source = lookup(sources_, receiver);
+Seating Seatings::known_at(Id peer, Id schedule) const {
+  const Source* source = lookup(sources_, peer);
   const Seating* seating = source != nullptr ? lookup(source->table.schedules, schedule) : nullptr;
-  return seating != nullptr ? seating->era : 0;
+  return seating != nullptr ? *seating : Seating{};
 }
 
 void Seatings::hear_digest(MonoTime now, const NodeConfig& peer, std::uint32_t digest) {
-  const bool is_its_receiver = peer.role == Role::kReceiver && node_.self().role == Role::kRouter;
-  if (peer.role != Role::kRouter && !is_its_receiver) return;
+  const bool is_its_media_peer = peer.role != Role::kDesk && node_.self().role == Role::kRouter;
+  if (peer.role != Role::kRouter && !is_its_media_peer) return;
   Source& source = sources_[peer.id];
-  if (digest == digest_) source.merged = digest;
+  if (digest == digest_) source = {.merged = digest, .ask_from = source.ask_from};
   if (source.merged == digest || now < source.ask_from) return;
   source.ask_from = now + kAskAgainAfter;
   to_ask_.insert(peer.id);

@@ -19,7 +19,10 @@ class Seatings {
 
   /// Forgets the schedules that this version has ended.
   void on_file(ShowPtr file);
-  /// That version, with the seats laid over it.
+  /// Seats the routers that the show's first version names. They may have an earlier release's schedules,
+  /// which a later file must not leave behind.
+  void seat_first_version();
+  /// The version in use, with the seats laid over it.
   ShowPtr take_show();
   /// Whether `take_show` would now give other seats than it last did.
   bool have_moved() const { return have_moved_; }
@@ -28,6 +31,9 @@ class Seatings {
   void learn(Id schedule, const Seating& seating);
   /// All zero if nothing is known.
   Seating of(Id schedule) const;
+  /// Whether this router has heard that the schedule went on without it, until `note_return`.
+  bool has_left(Id schedule) const { return left_.contains(schedule); }
+  void note_return(Id schedule);
   /// For probes. Two nodes that know the same have the same.
   std::uint32_t digest() const { return digest_; }
 
@@ -37,8 +43,8 @@ class Seatings {
 
   /// Whether it has had all that that router knows.
   bool has_news_of(MonoTime now, Id router) const;
-  /// The era of that schedule that a receiver has said it plays. Nothing is learnt from a receiver.
-  std::uint64_t era_at(Id receiver, Id schedule) const;
+  /// What a receiver or a gateway has told this router of that schedule. Nothing is learnt from those.
+  Seating known_at(Id peer, Id schedule) const;
   /// That peer's probe has this digest.
   void hear_digest(MonoTime now, const NodeConfig& peer, std::uint32_t digest);
   /// Takes Topic::kSeatingsRequest and kSeatings. False for a message that does not decode.
@@ -49,7 +55,7 @@ class Seatings {
   struct Source {
     std::optional<std::uint32_t> merged;  ///< The digest of a table of its own that has nothing newer.
     MonoTime ask_from = MonoTime::min();
-    SeatingTable table;  ///< A receiver's.
+    SeatingTable table;  ///< A receiver's or a gateway's.
   };
 
   bool has_ended(Id schedule, const Seating& seating) const;
@@ -60,6 +66,7 @@ class Seatings {
   ShowPtr file_;
   SeatingTable table_;
   std::uint32_t digest_;
+  std::set<Id> left_;
   bool have_moved_ = false;
   boost::unordered_flat_map<Id, Source> sources_;
   std::set<Id> to_ask_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "link/beat.h"
+#include "node/seatings.h"
 #include "router/catalogue/founder.h"
 #include "router/production/member.h"
 
@@ -48,6 +49,7 @@ void Productions::on_show(MonoTime now) {
   as_run_.on_show();
   keeper_at_ = drop_at_ = MonoTime::min();
   if (node_.show().version == 0) return;  // Its own file serves only to reach the other routers.
+  node_.seatings().seat_first_version();
   std::erase_if(members_, [&](const auto& member) {
     const Production* production = lookup(node_.show().productions, member.first);
     return production == nullptr || production->added != member.second->added();
@@ -122,6 +124,12 @@ std::optional<bool> Productions::on_seat_message(MonoTime now, const Message& me
       return take<SeatAnswer>(message, [&](const SeatAnswer& answer) {
         if (Usher* usher = usher_of(answer.production)) usher->on_answer(now, message.from, answer);
       });
+    case Topic::kTestimony:
+      return pass_on<schedule::Testimony>(members_, message,
+                                          [&](ProductionMember& member, const auto& testimony) {
+                                            member.on_testimony(now, message.from, testimony);
+                                            return true;
+                                          });
     default:
       return std::nullopt;
   }

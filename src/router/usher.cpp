@@ -23,6 +23,8 @@ constexpr Duration kStrandedAfter = 3s;
 /// Long enough to open a link to a router that is far away, and ask it.
 constexpr Duration kWaitForNews = 1500ms;
 constexpr Duration kAlarmAfter = 15s;
+/// A member that still votes after this long neither lags nor is in a generation that has ended.
+constexpr Duration kDisputeLasts = 2s;
 
 /// A link that is down gives a cautious guess. Waiting that long for a dead or restarting peer would overrun
 /// the lead, which was set by the measure.
@@ -33,11 +35,21 @@ schedule::Hop measure_hop(const schedule::Hop& last, const LinkHealth& link) {
 /// If all its receivers say so, a start would air nothing. One that lies can darken only itself.
 bool is_played_from_later_era(Node& node, const Production& production, std::uint64_t era) {
   const auto says_so = [&](const Delivery& delivery) {
-    return node.seatings().era_at(delivery.receiver, production.id) > era;
+    return node.seatings().known_at(delivery.receiver, production.id).era > era;
   };
   return !production.outputs.empty() && std::ranges::all_of(production.outputs, [&](Id output) {
     return std::ranges::all_of(node.show().outputs.at(output).deliveries, says_so);
   });
+}
+
+std::set<Id> media_peers(const Show& show, const Production& production) {
+  std::set<Id> peers;
+  for (const Id venue : production.venues)
+    std::ranges::copy(show.sites.at(venue).gateways, std::inserter(peers, peers.end()));
+  for (const Id output : production.outputs) {
+    for (const Delivery& delivery : show.outputs.at(output).deliveries) peers.insert(delivery.receiver);
+  }
+  return peers;
 }
 
 /// Zero unless the file wants a router in a hub that has no seat.
@@ -58,6 +70,7 @@ Duration time_to_lengthen_windows(const Show& show, const Production& production
 
 void Usher::on_show(MonoTime now, const Production& production) {
   production_ = &production;
+  media_peers_ = media_peers(node_.show(), production);
   usual_hops_ = schedule::usual_hops(node_.show(), production);
   if (std::exchange(wanted_, production.wanted) != production.wanted)
     windows_ready_at_ = now + time_to_lengthen_windows(node_.show(), production);
@@ -90,6 +103,23 @@ bool Usher::is_outdated(MonoTime now) const {
          is_played_from_later_era(node_, *production_, member_.papers().era);
 }
 
+/// Nothing is learnt from them, so one that lies stops no production that could air without it.
+bool Usher::is_superseded(MonoTime now) const {
+  std::set<Role> say_so;
+  std::set<Role> deny_it;
+  for (const Id peer : media_peers_) {
+    const Role role = node_.show().nodes.at(peer).role;
+    const Seating theirs = node_.seatings().known_at(peer, production_->id);
+    if (theirs.era > member_.papers().era &&
+        !std::ranges::is_permutation(theirs.routers, production_->routers)) {
+      say_so.insert(role);
+    } else if (role == Role::kReceiver || node_.link(now, peer).up) {
+      deny_it.insert(role);
+    }
+  }
+  return !std::ranges::includes(deny_it, say_so);
+}
+
 void Usher::on_answer(MonoTime now, Id from, SeatAnswer answer) {
   candidates_[from].answered = now;
   candidates_[from].answer = std::move(answer);
@@ -114,6 +144,9 @@ bool Usher::is_stranded(MonoTime now) const {
 schedule::Conditions Usher::conditions(MonoTime now, const std::function<std::string()>& what_it_lacks) {
   const Seating known = node_.seatings().of(production_->id);
   member_.hear_of_era(known.era);
+  // By now the save of its joining is on its way to the disk, ahead of this.
+  if (member_.joined() && is_among(known.routers, node_.self().id))
+    node_.seatings().note_return(production_->id);
   if (now >= review_at_) review(now, what_it_lacks);
 
   const Routers wanted =
@@ -134,7 +167,9 @@ schedule::Conditions Usher::conditions(MonoTime now, const std::function<std::st
           .wanted = wanted,
           .spares = production_->spares,
           .ready = ready_,
-          .least_generation = std::max(static_cast<std::uint64_t>(since_epoch / 1us), known.generation + 1)};
+          .least_generation = std::max(static_cast<std::uint64_t>(since_epoch / 1us), known.generation + 1),
+          .known = known,
+          .has_left = node_.seatings().has_left(production_->id)};
 }
 
 void Usher::announce(MonoTime now) {
@@ -147,8 +182,31 @@ void Usher::announce(MonoTime now) {
                  list_names(node_.show(), seating.routers),
                  node_.show().rate.frame_at(rate_.capture(seating.since)));
   }
+  tell_node(now, seating);
   if (std::exchange(announced_, seating) != seating || !member_.joined()) unsettled_at_ = now;
   if (unsettled_at_ == now) ready_.clear();
+}
+
+/// A start on old disks has a higher number than the generation that has since moved elsewhere. So a start is
+/// news only if it changes the routers.
+void Usher::tell_node(MonoTime now, Seating seating) {
+  const Seating known = node_.seatings().of(production_->id);
+  const bool has_just_joined =
+      std::exchange(announced_joins_, member_.counters().joins) != member_.counters().joins;
+  const bool is_disputed = member_.joined() && seating.routers != known.routers;
+  disputed_since_ = is_disputed ? std::min(disputed_since_, now) : kNever;
+  if (seating.era == known.era && known.generation != 0 && seating.generation != known.generation) {
+    if (seating.routers == known.routers) return;
+    const bool is_credible = has_just_joined || !known.rules_out(seating.era, seating.routers);
+    if (disputed_since_ <= now - kDisputeLasts && member_.votes() &&
+        (is_credible || member_.prevailed_at() >= disputed_since_)) {
+      seating.generation = std::max(seating.generation, known.generation + 1);
+    } else if (announced_.routers == known.routers) {
+      seating.generation = std::max(seating.generation, known.generation);
+    } else if (!is_credible) {
+      return;
+    }
+  }
   node_.seatings().learn(production_->id, seating);
 }
 
@@ -167,7 +225,7 @@ void Usher::review(MonoTime now, const std::function<std::string()>& what_it_lac
   } else {
     look_for_starters(now);
   }
-  if (!member_.joined()) return;
+  if (!member_.joined() || member_.ledger().is_ruled_out_by(node_.seatings().of(production_->id))) return;
 
   const schedule::Seats& seats = member_.state().seats;
   const Id quietest =
@@ -179,9 +237,7 @@ void Usher::review(MonoTime now, const std::function<std::string()>& what_it_lac
   } else {
     for (auto& [id, candidate] : candidates_) candidate.well_since = kNever;
   }
-  const Routers held_for = schedule::held_for(seats, wanted_, production_->spares);
-  std::vector<Id> to_come(wanted_.begin(), wanted_.end());
-  std::erase_if(to_come, std::bind_front(is_among, held_for));
+  const std::vector<Id> to_come = routers_to_come();
   if (!to_come.empty()) {
     // Only the silent seat can then change hands, which takes nothing away.
     std::string wait = is_silent ? "" : what_a_move_awaits(now);
@@ -189,6 +245,13 @@ void Usher::review(MonoTime now, const std::function<std::string()>& what_it_lac
     call_wanted(now, to_come, wait);
   }
   waits_since_ = to_come.empty() ? kNever : std::clamp(waits_since_, unsettled_at_, now);
+}
+
+std::vector<Id> Usher::routers_to_come() const {
+  const Routers held_for = schedule::held_for(member_.state().seats, wanted_, production_->spares);
+  std::vector<Id> to_come(wanted_.begin(), wanted_.end());
+  std::erase_if(to_come, std::bind_front(is_among, held_for));
+  return to_come;
 }
 
 /// A claim that a power cut undid or cut short leaves a ticket with a router that takes itself to have left.
@@ -212,19 +275,8 @@ Duration Usher::silence_of(MonoTime now, Id router) const {
   return now - (heard != nullptr ? heard->at : unsettled_at_);
 }
 
-std::set<Id> Usher::media_peers() const {
-  const Show& show = node_.show();
-  std::set<Id> peers;
-  for (const Id venue : production_->venues)
-    std::ranges::copy(show.sites.at(venue).gateways, std::inserter(peers, peers.end()));
-  for (const Id output : production_->outputs) {
-    for (const Delivery& delivery : show.outputs.at(output).deliveries) peers.insert(delivery.receiver);
-  }
-  return peers;
-}
-
 void Usher::call_wanted(MonoTime now, std::span<const Id> wanted, const std::string& wait) {
-  SeatCall call{production_->id, media_peers()};
+  SeatCall call{production_->id, media_peers_};
   std::erase_if(call.reached, [&](Id peer) { return !node_.link(now, peer).up; });
   for (const Id router : wanted) {
     node_.call(now, router, Topic::kSeatCall, call);
@@ -250,7 +302,7 @@ void Usher::call_spares(MonoTime now, Id dead, Duration silence) {
 std::string Usher::what_a_move_awaits(MonoTime now) const {
   if (now < unsettled_at_ + production_->longest_delay() + kWarmUp) return "a router has just taken its seat";
   if (now < windows_ready_at_) return "its receivers are lengthening their windows";
-  for (const Id peer : media_peers()) {
+  for (const Id peer : media_peers_) {
     const LinkHealth& link = node_.link(now, peer);
     if (link.up && link.versions.seats != node_.seatings().digest() && now < unsettled_at_ + kNewsPatience)
       return node_.show().name_of(peer) + " has yet to hear of the last seat";
@@ -283,8 +335,8 @@ std::string Usher::why_unready(MonoTime now, Id router) {
 
 void Usher::add_status(MonoTime now, Status& status) const {
   if (!member_.joined() || std::ranges::is_permutation(member_.state().seats.routers(), wanted_)) return;
-  const bool is_moving = waits_since_ != kNever;
-  if (is_moving && now < waits_since_ + kAlarmAfter) return;
+  const bool is_moving = !routers_to_come().empty();
+  if (is_moving && waits_since_ > now - kAlarmAfter) return;
   status.alarm("seats_differ", production_->name,
                fmt::format("It is held by {}, and the show file wants {}: {}.",
                            list_names(node_.show(), member_.state().seats.routers()),

@@ -39,6 +39,7 @@ class Usher {
   bool is_seated() const { return is_among(production_->routers, node_.self().id); }
   /// Whether ticks are being committed, here or at a router that it hears.
   bool is_running(MonoTime now) const { return ran_at_ > now - 1s - 2 * rate_.period(); }
+  MonoTime ran_at() const { return ran_at_; }
   /// Two of the seats' routers have long been out of reach, and the file wants others that are here.
   bool is_stranded(MonoTime now) const;
   /// Those of the seats' routers.
@@ -46,6 +47,9 @@ class Usher {
   /// The receivers have played a later era than its disk has, and no router runs that. Only an order can
   /// help.
   bool is_outdated(MonoTime now) const;
+  /// All its receivers, or all the gateways that it reaches, know of a later era on other routers. What it
+  /// acknowledged now would be lost.
+  bool is_superseded(MonoTime now) const;
 
  private:
   /// A router that may be given a seat.
@@ -62,7 +66,8 @@ class Usher {
 
   bool is_here(MonoTime now, Id router) const;
   bool may_start(MonoTime now) const;
-  std::set<Id> media_peers() const;
+  void tell_node(MonoTime now, Seating seating);
+  std::vector<Id> routers_to_come() const;
   void review(MonoTime now, const std::function<std::string()>& what_it_lacks);
   void look_for_starters(MonoTime now);
   void call_wanted(MonoTime now, std::span<const Id> wanted, const std::string& wait);
@@ -78,6 +83,7 @@ class Usher {
   Rate rate_;
   Attention attention_;
   const Production* production_ = nullptr;
+  std::set<Id> media_peers_;  ///< Its gateways and receivers.
   Routers wanted_{};
   MonoTime windows_ready_at_;  ///< Receivers have had the time to lengthen theirs for the wanted routers.
   schedule::Hops usual_hops_{};
@@ -89,6 +95,8 @@ class Usher {
   MonoTime began_;
   MonoTime quorum_at_;  ///< When two of the seats' routers were last in reach.
   Seating announced_;
+  std::uint64_t announced_joins_ = 0;
+  MonoTime disputed_since_ = kNever;  ///< Since when the node has known of other seats than the member's.
   MonoTime unsettled_at_;  ///< When a seat last changed hands, or this router was out of the schedule.
 
   MonoTime review_at_ = MonoTime::min();

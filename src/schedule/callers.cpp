@@ -4,6 +4,9 @@ namespace framelock::schedule {
 namespace {
 
 constexpr Duration kRemembered = 1s;
+/// A router that was held up may yet commit the ticks that were decided before its generation ended.
+constexpr Duration kSurelyRunsAfter = 1s;
+constexpr Duration kLongestBreak = 250ms;
 
 }  // namespace
 
@@ -21,8 +24,20 @@ void Callers::hear(MonoTime now, Id from, const Report& report) {
   }
   std::optional<Ledger> ledger = is_as_before ? std::move(caller.ledger) : std::nullopt;
   if (!report.ledger.empty()) ledger = Ledger::read(report.ledger);
-  caller = {from, report.standing,  report.serial, report.heard, report.wants_ledger, report.seats,
-            now,  std::move(ledger)};
+  MonoTime commits_since = is_as_before ? caller.commits_since : MonoTime::min();
+  MonoTime committed_at = is_as_before ? caller.committed_at : MonoTime::min();
+  if (is_as_before && !caller.is_starting() && report.standing.next > caller.standing.next) {
+    if (committed_at <= heard_after_ - kLongestBreak) commits_since = now;
+    committed_at = now;
+  }
+  caller = {from,         report.standing, report.serial, report.heard,      report.wants_ledger,
+            report.seats, report.lineage,  now,           std::move(ledger), commits_since,
+            committed_at};
+}
+
+bool Callers::is_running(const Caller& caller) const {
+  return caller.committed_at > heard_after_ - kLongestBreak &&
+         caller.committed_at >= caller.commits_since + kSurelyRunsAfter;
 }
 
 void Callers::expire(MonoTime now, Duration silence) {

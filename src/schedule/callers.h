@@ -9,13 +9,17 @@ namespace framelock::schedule {
 /// A process that has lately been heard, and is not in a generation with this router.
 struct Caller {
   Id node{};
-  Standing standing;  ///< From its newest report, like the next four.
+  Standing standing;  ///< From its newest report, like the next five.
   std::uint64_t serial = 0;
   std::vector<Life> has_heard;
   bool wants_ledger = false;
   std::optional<Seats> seats;
+  std::vector<Milestone> lineage;
   MonoTime heard;
   std::optional<Ledger> ledger;  ///< The last that this life has sent.
+  /// The first and the last report of an unbroken run in which it has committed ticks.
+  MonoTime commits_since = MonoTime::min();
+  MonoTime committed_at = MonoTime::min();
 
   bool is_starting() const { return standing.starting.has_value(); }
   bool hears(Life life) const { return std::ranges::count(has_heard, life) > 0; }
@@ -43,6 +47,8 @@ class Callers {
   const Caller* of(Life life) const;
   /// As of the last `expire`. A caller is remembered for a second longer, so that loss does not hide it.
   bool is_heard(const Caller& caller) const { return caller.heard > heard_after_; }
+  /// Whether its generation has gone on for longer than one can that a start has ended.
+  bool is_running(const Caller& caller) const;
   std::vector<Life> lives_of(Id node) const;
 
  private:

@@ -80,11 +80,6 @@ std::vector<const Ledger*> migrated_ledgers(const MemberSetup& setup, std::span<
   return ledgers;
 }
 
-const Ledger& ledger_to_inherit(const MemberSetup& setup, std::span<const Offer> offers) {
-  const std::vector<const Ledger*> migrated = migrated_ledgers(setup, offers);
-  return migrated.empty() ? *most_advanced(offers).ledger : setup.choose_migrated(migrated);
-}
-
 /// Whether it is an earlier era of the same production, and not of one that had its name.
 bool is_forerunner(std::uint64_t earlier, std::uint64_t era) {
   return earlier != 0 && earlier < era && earlier / first_era(1) == era / first_era(1);
@@ -102,6 +97,70 @@ const Caller* ahead_of(const Founding::Scene& scene, std::span<const Offer> foun
       std::tie(ahead, furthest) = std::pair(caller, theirs);
   }
   return ahead;
+}
+
+const Ledger& empty_ledger() {
+  static const Ledger kEmpty;
+  return kEmpty;
+}
+
+/// What desks have told any of these routers.
+std::vector<Milestone> answers_known_to(std::span<const Offer> offers) {
+  std::vector<Milestone> answered;
+  for (const Offer& offer : offers) std::ranges::copy(offer.terms.answered, std::back_inserter(answered));
+  return answered;
+}
+
+/// What an era begins with. A router that has left may have bookings that have since been cancelled. So its
+/// ledger counts only as a later state of a seated router's, or if the desks show that nothing has happened
+/// since.
+const Ledger& ledger_to_inherit(const Founding::Scene& scene, std::vector<Offer> offers) {
+  if (const Caller* ahead = ahead_of(scene, offers))
+    offers.push_back({.terms = *ahead->standing.starting, .ledger = &ahead->ledger.value()});
+  if (const auto migrated = migrated_ledgers(scene.setup, offers); !migrated.empty())
+    return scene.setup.choose_migrated(migrated);
+  std::vector<Offer> seated{{.ledger = &empty_ledger()}};
+  std::ranges::copy_if(offers, std::back_inserter(seated),
+                       [](const Offer& each) { return !each.terms.has_left; });
+  const Ledger& best_seated = *most_advanced(seated).ledger;
+  const std::vector<Milestone> answered = answers_known_to(offers);
+  const auto is_of_use = [&](const Offer& offer) {
+    const auto lacks = std::bind_front(&Ledger::lacks, offer.ledger);
+    return (best_seated.generation != Generation{} && !lacks(best_seated.milestone())) ||
+           (scene.conditions.desks.is_whole && !answered.empty() && std::ranges::none_of(answered, lacks));
+  };
+  std::ranges::copy_if(offers, std::back_inserter(seated), is_of_use);
+  return *most_advanced(seated).ledger;
+}
+
+/// Tickets that only such a ledger names are void, though those routers' disks may not know it.
+std::vector<Offer> without_ledgers_ruled_out(std::vector<Offer> offers, const Seating& known) {
+  for (Offer& offer : offers) {
+    if (offer.ledger->is_ruled_out_by(known)) offer.ledger = &empty_ledger();
+  }
+  return offers;
+}
+
+/// Whether a seat's router that is not among these could have answers that they lack.
+bool may_be_ahead_elsewhere(const Founding::Scene& scene, std::span<const Offer> offers) {
+  const Ledger& best = *most_advanced(offers).ledger;
+  const auto has_no_more = [&](Id router) {
+    const Caller* caller = scene.callers.of(router);
+    const Ledger* theirs = caller != nullptr ? caller->ledger_of(caller->standing.generation) : nullptr;
+    return std::ranges::count(offers, router, &Offer::node) > 0 ||
+           (theirs != nullptr && caller->is_starting() && !best.lacks(theirs->milestone()));
+  };
+  return !are_all_heard(offers) && !std::ranges::all_of(best.state.seats.routers(), has_no_more);
+}
+
+Doubt doubt_of_migrated(const Founding::Scene& scene, std::span<const Offer> offers, bool is_wound_back) {
+  const std::vector<const Ledger*> ledgers = migrated_ledgers(scene.setup, offers);
+  if (ledgers.empty()) return Doubt::kNone;
+  if (scene.setup.may_be_mixed(ledgers)) return Doubt::kMixedStores;
+  if (was_ordered(scene.mine.era)) return Doubt::kNone;
+  if (std::ssize(ledgers) - std::ranges::count(ledgers, Generation{}, &Ledger::generation) == 1)
+    return Doubt::kLoneStore;
+  return is_wound_back ? Doubt::kAhead : Doubt::kNone;
 }
 
 }  // namespace
@@ -190,14 +249,16 @@ void Founding::take_up(const Scene& scene, const Proposal& proposal, Ledger open
 Founding::Plan Founding::plan_for(const Scene& scene, const std::vector<Offer>& offers) const {
   const Ledger& best = *most_advanced(offers).ledger;
   if (best.generation.era == scene.mine.era) {
-    if (const auto holders = gather_holders(offers, scene.conditions.wanted)) {
+    if (const auto holders = gather_holders(without_ledgers_ruled_out(offers, scene.conditions.known),
+                                            scene.conditions.wanted)) {
       const Ledger& theirs = *most_advanced(offers_in(*holders)).ledger;
       if (theirs.generation.era == scene.mine.era) return Plan{*holders, Plan::Right::kTickets};
     }
   }
   // An era's own tickets found it only until it has run.
   const bool has_run = best.generation.era == scene.mine.era && best.do_tickets_count();
-  if (era_ && era_->number == scene.mine.era && !has_run) {
+  if (era_ && era_->number == scene.mine.era && !has_run &&
+      !scene.conditions.known.rules_out(era_->number, era_->routers)) {
     if (const auto holders = gather_era(offers, *era_)) return Plan{*holders, Plan::Right::kEra};
   }
   return Plan{gather_routers(offers, scene.conditions.wanted), Plan::Right::kNone};
@@ -226,15 +287,21 @@ Founding::Opening Founding::open(const Scene& scene, const Plan& plan, const Gen
     return {.doubt = offers.size() < kMembers ? Doubt::kThirdMissing : Doubt::kDisksLost};
   if (plan.right == Plan::Right::kTickets && !may_start(offers, scene.mine.note))
     return {.doubt = Doubt::kThirdMissing};
-  const Caller* ahead = plan.right == Plan::Right::kEra ? ahead_of(scene, offers) : nullptr;
-  const Ledger& before = ahead != nullptr ? ahead->ledger.value() : ledger_to_inherit(scene.setup, offers);
+  const Ledger& before =
+      plan.right == Plan::Right::kEra ? ledger_to_inherit(scene, offers) : *most_advanced(offers).ledger;
+  // The answers of earlier eras were given up by an order.
+  const auto is_lost = [&](const Milestone& answered) {
+    return answered.generation.era == scene.mine.era && before.lacks(answered);
+  };
+  if (std::ranges::any_of(answers_known_to(offers), is_lost)) return {.doubt = Doubt::kBehind};
+  if (plan.right == Plan::Right::kTickets && !scene.conditions.desks.is_whole &&
+      may_be_ahead_elsewhere(scene, offers))
+    return {.doubt = Doubt::kDeskMissing};
   Opening opening{before};
   const bool is_wound_back = begin_generation(opening.ledger, fresh, scene.setup.rate, first);
   if (plan.right == Plan::Right::kEra) {
     seat_anew(opening.ledger, plan.gathering, *era_);
-    if (const auto migrated = migrated_ledgers(scene.setup, offers);
-        !migrated.empty() && scene.setup.may_be_mixed(migrated))
-      opening.doubt = Doubt::kMixedStores;
+    opening.doubt = doubt_of_migrated(scene, offers, is_wound_back);
   } else {
     seat_holders(opening.ledger, plan.gathering);
     if (is_wound_back) opening.doubt = Doubt::kAhead;
@@ -254,11 +321,17 @@ void Founding::propose(const Scene& scene) {
     verdict_ = {};
     ready_since_.reset();
   };
-  if (!scene.mine.closing) return rest();
+  const auto runs_it = [&](const Caller* caller) {
+    const std::uint64_t era = caller->standing.generation.era;
+    return scene.callers.is_running(*caller) && era == scene.mine.era && caller->seats &&
+           !scene.conditions.known.rules_out(era, caller->seats->routers());
+  };
+  if (!scene.mine.closing || std::ranges::any_of(scene.callers.current(), runs_it)) return rest();
 
   std::vector<Offer> offers = offers_of(scene);
   Plan plan = plan_for(scene, offers);
   if (!is_whole(plan) || waits_for_the_third(scene, plan)) return rest();
+  if (plan.right == Plan::Right::kTickets && scene.conditions.desks.is_awaited) return rest();
   // A router whose disk is stuck cannot promise, so it is left out if the others can do without it.
   const auto is_stuck = [&](const Offer& offer) {
     return (offer.node == scene.setup.node ? scene.mine : scene.callers.of(offer.life)->standing)

@@ -15,11 +15,14 @@ enum class Doubt : std::uint8_t {
   kThirdMissing,  ///< There are only two routers, and their disks do not vouch for each other.
   kAhead,         ///< The schedule has run on a later time than this, and would be wound back.
   kMixedStores,   ///< An earlier release left them, and one may be a rehearsal's.
+  kLoneStore,     ///< An earlier release left only one of them, which may lag.
+  kBehind,        ///< A desk has given out answers that these disks lack.
+  kDeskMissing,   ///< There are only two routers, and a desk that may know of later answers is silent.
 };
 
 /// Whether the routers have their tickets, so that an order needs no new era.
 constexpr bool needs_only_consent(Doubt doubt) {
-  return doubt == Doubt::kAhead || doubt == Doubt::kMixedStores;
+  return doubt == Doubt::kAhead || doubt == Doubt::kMixedStores || doubt == Doubt::kLoneStore;
 }
 
 /// One router's part in founding a generation: it weighs the offers, proposes or takes up a proposal, and

@@ -50,11 +50,19 @@ bool Ledger::apply(const CommittedTick& committed, std::optional<ScheduleState>*
   return true;
 }
 
-bool Ledger::lacks(const Milestone& milestone) const {
-  if (milestone.generation == Generation{} || milestone.generation == generation) return false;
-  const auto found = std::ranges::find(ancestors, milestone.generation, &Milestone::generation);
-  if (found != ancestors.end()) return found->commands < milestone.commands;
-  return !ancestors.empty() && milestone.generation > ancestors.front().generation;
+std::vector<Milestone> Ledger::lineage() const {
+  std::vector<Milestone> all = ancestors;
+  all.push_back(milestone());
+  return all;
+}
+
+bool Ledger::lacks(const Milestone& milestone) const { return schedule::lacks(lineage(), milestone); }
+
+bool lacks(std::span<const Milestone> lineage, const Milestone& milestone) {
+  if (milestone.commands == 0 || lineage.empty()) return false;
+  const auto found = std::ranges::find(lineage, milestone.generation, &Milestone::generation);
+  if (found != lineage.end()) return found->commands < milestone.commands;
+  return milestone.generation > lineage.front().generation;
 }
 
 void Ledger::begin(const Generation& fresh, FrameNumber first_tick) {

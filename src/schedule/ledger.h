@@ -37,8 +37,14 @@ struct Ledger {
   }
   Point point() const { return point_at(next); }
   FrameNumber horizon() const { return horizon_of(state.seats, next, reach_of(state.rate, state.lead)); }
-  /// Whether its history is known to have left out some of those commands.
+  Milestone milestone() const { return {generation, state.commands}; }
+  /// Its ancestors, and then its own milestone.
+  std::vector<Milestone> lineage() const;
+  /// Whether it is known to be without some of those commands.
   bool lacks(const Milestone& milestone) const;
+  bool is_ruled_out_by(const Seating& known) const {
+    return known.rules_out(generation.era, state.seats.routers());
+  }
 
   /// The ticks between `next` and this one were empty. If a batch does not decode, it changes nothing and
   /// returns false: a router that passed over it would differ from one that could read it.
@@ -46,5 +52,8 @@ struct Ledger {
   bool apply(const CommittedTick& committed, std::optional<ScheduleState>* before_adoption = nullptr);
   void begin(const Generation& fresh, FrameNumber first_tick);
 };
+
+/// As `Ledger::lacks`, for a ledger with that lineage.
+bool lacks(std::span<const Milestone> lineage, const Milestone& milestone);
 
 }  // namespace framelock::schedule

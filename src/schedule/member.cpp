@@ -3,6 +3,12 @@
 #include "time/invariant.h"
 
 namespace framelock::schedule {
+namespace {
+
+/// Past this, as while two disks hang, later ticks are answered together.
+constexpr std::size_t kMostUnanswered = 1000;
+
+}  // namespace
 
 Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> restored)
     : setup_(std::move(setup)),
@@ -47,7 +53,7 @@ void Member::receive(MonoTime now, Id from, const Report& report) {
     return;
   }
   const Standing& theirs = report.standing;
-  take_note(theirs);
+  take_note(now, theirs);
   if (report.seats) check_seats(theirs.generation, *report.seats);
   if (!joined()) return callers_.hear(now, from, report);
 
@@ -65,8 +71,10 @@ void Member::receive(MonoTime now, Id from, const Report& report) {
   if (std::ranges::none_of(peers_, has_since_joined)) callers_.hear(now, from, report);
 }
 
-void Member::take_note(const Standing& theirs) {
+void Member::take_note(MonoTime now, const Standing& theirs) {
   papers_.era = std::max(papers_.era, theirs.era);
+  // While this generation goes on, a later one can only have been started on old disks.
+  if (joined() && hears_a_peer(now) && theirs.note.generation > ledger_.generation.number) return;
   papers_.note = std::max(papers_.note, theirs.note);
 }
 
@@ -89,7 +97,8 @@ void Member::learn(MonoTime now, int peer, const Report& report) {
   has_heard_a_vote_ |= theirs.closing.has_value();
   if (!report.ledger.empty() && theirs.next > ledger_.next) {
     if (auto ahead = Ledger::read(report.ledger); ahead && ahead->next > ledger_.next) {
-      ledger_ = *std::move(ahead);
+      const Ledger before = std::exchange(ledger_, *std::move(ahead));
+      note_commands(before.next, before.state.commands);
       slots_.trim(ledger_.next, ledger_.next);
       archive_.need_snapshot();
       cross_check_ = CrossCheck(self_);
@@ -108,7 +117,9 @@ void Member::learn(MonoTime now, int peer, const Report& report) {
 void Member::commit(MonoTime now) {
   const FrameNumber from = ledger_.next;
   const bool had_run = ledger_.has_run();
+  const std::uint64_t commands_before = state().commands;
   const CommitResult committing = slots_.commit(ledger_, &before_adoption_);
+  if (!committing.filled.empty()) note_commands(committing.filled.front().tick, commands_before);
   if (ledger_.next > from) committed_at_ = now;
   // From then on its tickets count, so a start must soon be able to see that.
   if (!had_run && ledger_.has_run()) archive_.need_snapshot();
@@ -127,27 +138,34 @@ void Member::commit(MonoTime now) {
   slots_.trim(std::min(peers_[one].next, peers_[other].next), ledger_.next);
 }
 
+void Member::note_commands(FrameNumber first, std::uint64_t commands_before) {
+  if (state().commands == commands_before) return;
+  if (unanswered_.size() < kMostUnanswered) unanswered_.push_back({{first, first}, commands_before});
+  unanswered_.back().ticks.last = state().changed;
+}
+
 void Member::note_progress() {
   papers_.note = std::max(papers_.note, ledger_.point());
   for (const int peer : peers_of(self_)) {
     if (const FrameNumber saved = archive_.saved(peer); saved != kNoTick)
       papers_.seen[peer] = {seats()[peer].ticket, ledger_.point_at(saved)};
   }
-  const auto [tick, commands] = unanswered_;
-  if (durable() < tick) return;
+  while (!unanswered_.empty() && unanswered_.front().ticks.last <= saved_and_agreed())
+    unanswered_.pop_front();
+  const std::uint64_t commands = answered().commands;
   const bool is_new = ledger_.ancestors.empty() || commands > ledger_.ancestors.back().commands;
   if (commands > 0 && is_new) papers_.answered = {ledger_.generation, commands};
-  unanswered_ = {state().changed, state().commands};
 }
 
 Effects Member::poll(MonoTime now, const Conditions& conditions) {
   Effects effects;
   if (replaced_ || stopped_) return last_words(now);
   callers_.expire(now, silence());
-  if (is_in_generation_ && must_leave(now)) {
+  if (is_in_generation_ && must_leave(now, conditions)) {
     ++counters_.freezes;
     begin_life();
   }
+  for (const Caller* caller : callers_.current()) take_note(now, caller->standing);
   measure(now, conditions);
   if (!is_in_generation_) start(now, conditions, effects);
   if (is_in_generation_) {
@@ -190,6 +208,22 @@ bool Member::finds_dispute(MonoTime now) const {
 }
 
 FrameNumber Member::durable() const {
+  const FrameNumber saved = saved_and_agreed();
+  for (const Unanswered& each : unanswered_) {
+    if (each.ticks.last > saved) return std::min(saved, each.ticks.first - 1);
+  }
+  return saved;
+}
+
+Milestone Member::answered() const {
+  const FrameNumber saved = saved_and_agreed();
+  for (const Unanswered& each : unanswered_) {
+    if (each.ticks.last > saved) return {ledger_.generation, each.commands_before};
+  }
+  return ledger_.milestone();
+}
+
+FrameNumber Member::saved_and_agreed() const {
   invariant(!joined() || archive_.saved_twice() <= ledger_.next,
             "no answer is released before its tick is committed");
   return trusted() ? std::clamp(archive_.saved_twice() - 1, kNoTick, cross_check_.agreed()) : kNoTick;
@@ -223,6 +257,10 @@ Standing Member::standing(MonoTime now) const {
 
 TickRange Member::voting_range() const {
   return is_seated() ? TickRange{std::max(first_, ledger_.next), ledger_.horizon()} : TickRange{};
+}
+
+bool Member::hears_a_peer(MonoTime now) const {
+  return std::ranges::any_of(peers_of(self_), [&](int peer) { return is_heard(peer, now); });
 }
 
 FrameNumber Member::votes_from(int peer, MonoTime now) const {

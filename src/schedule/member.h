@@ -1,6 +1,7 @@
 // One router's part in one production's schedule. docs/schedule.md explains the protocol.
 #pragma once
 
+#include <deque>
 #include <utility>
 
 #include "schedule/applicant.h"
@@ -93,6 +94,7 @@ class Member {
            *closing_ <= ledger_.horizon();
   }
 
+  Id production() const { return setup_.production; }
   const Papers& papers() const { return papers_; }
   Life life() const { return life_; }
   const Ledger& ledger() const { return ledger_; }
@@ -107,6 +109,10 @@ class Member {
   FrameNumber confirmed() const { return trusted() ? cross_check_.confirmed() : kNoTick; }
   /// An answer may be released if its tick is no later than this. It is kNoTick unless `trusted()`.
   FrameNumber durable() const;
+  /// Counts the commands up to that tick.
+  Milestone answered() const;
+  /// When it last heard of another generation of its era that must yield to its own.
+  MonoTime prevailed_at() const { return prevailed_at_; }
 
   /// The lead that the three routers' measured delays call for, as of the last poll.
   Duration wanted_lead() const { return hops_.wanted_lead(); }
@@ -132,16 +138,19 @@ class Member {
   /// The longest gap between the reports of a router that is well.
   Duration silence() const { return 2 * setup_.rate.period() + kLeadMargin; }
   bool is_heard(int peer, MonoTime now) const { return peers_[peer].heard > now - silence(); }
+  bool hears_a_peer(MonoTime now) const;
   /// The first tick on which the peer can be expected to vote: kForever if it is silent or unfit.
   FrameNumber votes_from(int peer, MonoTime now) const;
   /// The measured hop to the nearest peer that can vote on the first uncommitted tick, or 0 if none can.
   Duration nearest_voter(MonoTime now) const;
 
   // member.cpp
-  void take_note(const Standing& theirs);
+  void take_note(MonoTime now, const Standing& theirs);
   void track(MonoTime now, int peer, Id node, Life life, FrameNumber first);
   void learn(MonoTime now, int peer, const Report& report);
   void commit(MonoTime now);
+  void note_commands(FrameNumber first, std::uint64_t commands_before);
+  FrameNumber saved_and_agreed() const;
   void note_progress();
   bool finds_dispute(MonoTime now) const;
   void measure(MonoTime now, const Conditions& conditions);
@@ -155,8 +164,9 @@ class Member {
   void enter(MonoTime now, Ledger ledger, Effects& effects);
   bool awaits_founders_disks() const;
   void check_seats(const Generation& generation, const Seats& theirs);
-  bool must_leave(MonoTime now);
-  bool must_start_with(MonoTime now, const Standing& partner);
+  bool must_yield_to(MonoTime now, const Seating& known, const Caller& rival);
+  bool must_leave(MonoTime now, const Conditions& conditions);
+  bool must_start_with(MonoTime now, const DesksWord& desks, const Standing& partner);
 
   // member_claims.cpp
   bool asks_for(const Caller* caller, int place) const;
@@ -206,6 +216,8 @@ class Member {
   Founding founding_;
   Applicant applicant_;
   std::optional<MonoTime> starting_since_;
+  bool has_left_ = false;  ///< As in Starting, like the next.
+  std::vector<Milestone> desks_answered_;
 
   // Only in a generation.
   bool is_in_generation_ = false;
@@ -218,12 +230,19 @@ class Member {
   bool has_heard_a_vote_ = false;
   bool is_unseated_ = false;  ///< A report has shown that another life has its seat.
   MonoTime committed_at_;
-  bool has_unfit_partner_ = false;  ///< It is stalled beside one router, and they could not start alone.
+  Doubt doubt_of_partner_ = Doubt::kNone;  ///< Why it could not start with the one router that it hears.
+  MonoTime prevailed_at_ = MonoTime::min();
+  MonoTime seats_known_at_;  ///< When `Conditions::known` last allowed for its seats.
   std::optional<Nomination> nomination_;
   FrameNumber claim_offered_ = kNoTick;
   FrameNumber last_closed_ = kNoTick;
   FrameNumber all_were_late_ = kNoTick;  ///< The last tick that it closed late, and yet before either peer.
-  std::pair<FrameNumber, std::uint64_t> unanswered_{};  ///< A tick, and the count of commands after it.
+  /// Ticks with commands that came into the ledger together, and are answered together.
+  struct Unanswered {
+    TickRange ticks;
+    std::uint64_t commands_before = 0;
+  };
+  std::deque<Unanswered> unanswered_;
   Horizons horizons_;
   SettlingLead lead_for_giving_up_;
   SettlingLead lead_for_contests_;

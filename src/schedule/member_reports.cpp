@@ -36,6 +36,9 @@ void Member::send_reports(MonoTime now, const Conditions& conditions, Effects& e
   }
   if (joined()) {
     for (const int peer : peers_of(self_)) routers.insert(peers_[peer].node);
+    // They may be running another generation, and one of the two must yield.
+    if (ledger_.is_ruled_out_by(conditions.known))
+      routers.insert(conditions.known.routers.begin(), conditions.known.routers.end());
   } else {
     routers.insert(conditions.wanted.begin(), conditions.wanted.end());
     for (const Seat& seat : seats().places) routers.insert(seat.node);
@@ -121,7 +124,10 @@ std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing&
     return std::nullopt;
 
   if (peer) tell_peer(*peer, now, is_behind, report);
-  if (joined() && (!peer || !report.heard.empty() || !is_heard(*peer, now))) report.seats = seats();
+  if (joined() && (!peer || !report.heard.empty() || !is_heard(*peer, now))) {
+    report.seats = seats();
+    report.lineage = ledger_.lineage();
+  }
   report.serial = ++serial_;
   report.standing = told.standing = mine;
   told.heard = report.heard;

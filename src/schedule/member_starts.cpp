@@ -1,5 +1,6 @@
 // How a member comes into a generation, and when it leaves one.
 #include "schedule/member.h"
+#include "schedule/rivals.h"
 #include "schedule/vouching.h"
 #include "wire/codec.h"
 
@@ -11,13 +12,12 @@ namespace {
 constexpr Duration kStalledAfter = 2s;
 /// A router that cannot be reached for this long is no longer waited for to confirm the time.
 constexpr Duration kWaitForClocks = 2s;
+/// A generation whose seats the show's nodes rule out has this long to meet the other, and prevail.
+constexpr Duration kTimeToPrevail = 5s;
 
 }  // namespace
 
-Doubt Member::doubt() const {
-  if (!is_in_generation_) return founding_.doubt();
-  return has_unfit_partner_ ? Doubt::kThirdMissing : Doubt::kNone;
-}
+Doubt Member::doubt() const { return is_in_generation_ ? doubt_of_partner_ : founding_.doubt(); }
 
 std::optional<Id> Member::leaver() const {
   if (is_in_generation_) return std::nullopt;
@@ -38,7 +38,9 @@ Starting Member::offer() const {
                     .number = papers_.number,
                     .point = ledger_.point(),
                     .seen = papers_.seen,
-                    .drawn = drawn_ticket() ? papers_.drawn : DrawnTicket{}};
+                    .drawn = drawn_ticket() ? papers_.drawn : DrawnTicket{},
+                    .has_left = has_left_,
+                    .answered = desks_answered_};
   if (papers_.unseated_since == archive_.on_disk().unseated_since)
     starting.unseated_since = papers_.unseated_since;
   founding_.describe(starting, archive_.on_disk().number);
@@ -69,6 +71,10 @@ bool Member::may_found(MonoTime now, const Conditions& conditions) const {
 void Member::start(MonoTime now, const Conditions& conditions, Effects& effects) {
   if (!starting_since_) starting_since_ = now;
   closing_ = may_found(now, conditions) ? std::optional(conditions.closed_by(now)) : std::nullopt;
+  const bool has_saved_its_leaving =
+      papers_.ticket != kNoTicket && !seats().place_of(papers_.ticket) && !seats().place_of(setup_.node);
+  has_left_ = conditions.has_left || has_saved_its_leaving;
+  desks_answered_.assign(conditions.desks.answered.begin(), conditions.desks.answered.end());
   if (founding_.proposal() == nullptr) {
     if (auto ledger = applicant_.poll(standing(now), callers_))
       return enter(now, *std::move(ledger), effects);
@@ -96,6 +102,8 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
   papers_.unseated_since = kNoLife;
   papers_.number = std::max(papers_.number, ledger_.generation.number);
   papers_.era = std::max(papers_.era, ledger_.generation.era);
+  // It has yielded, or has heard from one that has.
+  if (papers_.note.generation > ledger_.generation.number) papers_.note = ledger_.point();
   archive_.enter(self_);
   slots_ = Slots(self_, ledger_.next);
   cross_check_ = CrossCheck(self_);
@@ -111,10 +119,12 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
   applicant_ = {};
   starting_since_.reset();
   is_in_generation_ = true;
-  has_heard_a_vote_ = is_unseated_ = has_unfit_partner_ = false;
-  committed_at_ = now;
+  has_heard_a_vote_ = is_unseated_ = false;
+  doubt_of_partner_ = Doubt::kNone;
+  committed_at_ = seats_known_at_ = now;
   claim_offered_ = kNoTick;
-  unanswered_ = {};
+  unanswered_.clear();
+  note_commands(0, 0);
   horizons_ = {};
   contest_ = {};
   ++counters_.joins;
@@ -143,18 +153,32 @@ void Member::check_seats(const Generation& generation, const Seats& theirs) {
   has_met_its_clone_ = seat.ticket == papers_.ticket;
 }
 
-bool Member::must_leave(MonoTime now) {
-  has_unfit_partner_ = false;
+/// A sound start takes two of the last generation's lives, so a higher number ends no generation that has
+/// two.
+bool Member::must_yield_to(MonoTime now, const Seating& known, const Caller& rival) {
+  const Generation& theirs = rival.standing.generation;
+  if (rival.is_starting() || theirs == ledger_.generation || theirs.era != ledger_.generation.era)
+    return false;
+  const Duration patience = lacks(rival.lineage, papers_.answered) ? kStalledAfter : 0s;
+  if (theirs > ledger_.generation && !hears_a_peer(now - patience)) return true;
+  if (!rival.seats || rival.lineage.empty()) return false;
+  if (prevails({rival.lineage, !known.rules_out(theirs.era, rival.seats->routers())},
+               {ledger_.lineage(), !ledger_.is_ruled_out_by(known)}))
+    return callers_.is_running(rival);
+  prevailed_at_ = now;
+  return false;
+}
+
+bool Member::must_leave(MonoTime now, const Conditions& conditions) {
+  doubt_of_partner_ = Doubt::kNone;
   if (cross_check_.is_outvoted()) {
     ++counters_.divergences;
     return true;
   }
-  const auto runs_a_later_one = [&](const Caller* caller) {
-    const Standing& theirs = caller->standing;
-    return !theirs.starting && theirs.generation > ledger_.generation;
-  };
+  if (!ledger_.is_ruled_out_by(conditions.known)) seats_known_at_ = now;
+  const auto must_yield = [&](const Caller* caller) { return must_yield_to(now, conditions.known, *caller); };
   if (!is_seated() || is_unseated_ || papers_.era > ledger_.generation.era ||
-      std::ranges::any_of(callers_.current(), runs_a_later_one))
+      now >= seats_known_at_ + kTimeToPrevail || std::ranges::any_of(callers_.current(), must_yield))
     return true;
 
   // Ticks that only a silent peer has committed must be decided again, so they need voters.
@@ -183,16 +207,20 @@ bool Member::must_leave(MonoTime now) {
     }
   }
   if (voters >= 2 || present.empty()) return false;
-  return present.size() == 2 || must_start_with(now, *present.front());
+  return present.size() == 2 || must_start_with(now, conditions.desks, *present.front());
 }
 
 /// The silent peer may come back, and then this generation goes on with no help from any disk. So it is given
 /// up only for a start that can be made.
-bool Member::must_start_with(MonoTime now, const Standing& partner) {
+bool Member::must_start_with(MonoTime now, const DesksWord& desks, const Standing& partner) {
   if (now < committed_at_ + kStalledAfter + silence()) return false;
   if (partner.starting &&
       !(seat_held(*partner.starting, ledger_) && do_vouch(papers_.note, offer(), *partner.starting))) {
-    has_unfit_partner_ = true;
+    doubt_of_partner_ = Doubt::kThirdMissing;
+    return false;
+  }
+  if (partner.starting && !desks.is_whole) {
+    doubt_of_partner_ = desks.is_awaited ? Doubt::kNone : Doubt::kDeskMissing;
     return false;
   }
   const bool is_elsewhere = !partner.starting && partner.generation != ledger_.generation;

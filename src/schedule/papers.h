@@ -30,7 +30,7 @@ struct Milestone {
   Generation generation;
   std::uint64_t commands = 0;
 
-  bool operator==(const Milestone&) const = default;
+  auto operator<=>(const Milestone&) const = default;
 };
 
 struct DrawnTicket {

@@ -40,7 +40,9 @@ struct Starting {
   std::optional<SeatRequest> request;
   std::optional<Proposal> proposal;
   bool has_promised = false;
-  Life unseated_since;  ///< As in Papers, once it is on disk.
+  Life unseated_since;              ///< As in Papers, once it is on disk.
+  bool has_left = false;            ///< The schedule has gone on without its router since that ledger.
+  std::vector<Milestone> answered;  ///< As in DesksWord.
 
   bool operator==(const Starting&) const = default;
 };
@@ -99,7 +101,8 @@ struct Report {
   // Only between routers that are not in one generation.
   std::vector<Life> heard;  ///< The recipient's lives that the sender has lately heard.
   bool wants_ledger = false;
-  std::optional<Seats> seats;  ///< If the sender is in a generation.
+  std::optional<Seats> seats;      ///< If the sender is in a generation.
+  std::vector<Milestone> lineage;  ///< Likewise, as `Ledger::lineage`.
 
   /// The sender's last word: another process has taken its seat, with the very ticket that it holds.
   bool has_met_its_clone = false;

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "schedule/seats.h"
+#include "schedule/papers.h"
 #include "show/show.h"
 #include "time/timebase.h"
 
@@ -44,6 +44,13 @@ Hops usual_hops(const Show& show, const Production& production);
 /// The lead that the show file's usual delays call for, its slack included.
 Duration usual_lead(const Show& show, const Production& production);
 
+/// What the show's desks say of the answers that they have given out.
+struct DesksWord {
+  std::span<const Milestone> answered;
+  bool is_whole = true;     ///< Every desk has spoken since the schedule last ran.
+  bool is_awaited = false;  ///< One that has not is likely to do so in a moment.
+};
+
 /// What a member is told of the world at each poll.
 struct Conditions {
   const Timebase& timebase;
@@ -57,6 +64,9 @@ struct Conditions {
   std::span<const Id> spares;                 ///< In the order in which they take a dead router's seat.
   std::span<const Id> ready;                  ///< Those of both kinds that may be seated now.
   std::uint64_t least_generation = 0;         ///< See Generation::number.
+  Seating known;                              ///< The newest that this router has heard of.
+  bool has_left = false;  ///< It has heard of seats without it, and has not had one since.
+  DesksWord desks;
 
   /// The last tick whose slots had closed by `time`. The clock must be locked.
   FrameNumber closed_by(MonoTime time) const;

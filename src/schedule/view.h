@@ -2,6 +2,7 @@
 #pragma once
 
 #include "schedule/machine.h"
+#include "schedule/papers.h"
 
 namespace framelock {
 
@@ -17,6 +18,8 @@ struct Submission {
 struct Replies {
   std::vector<Answer> answers;
   std::vector<std::uint64_t> decided;  ///< Turns whose answers are still waiting for disks.
+  Id production{};
+  schedule::Milestone answered;  ///< It is on two disks, and covers these answers.
 };
 
 struct OutputView {

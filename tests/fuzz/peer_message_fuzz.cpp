@@ -16,6 +16,7 @@
 #include "router/production/cold_takes.h"
 #include "router/push_orders.h"
 #include "schedule/lease_messages.h"
+#include "schedule/testimony.h"
 #include "schedule/view.h"
 #include "show/worker_placement.h"
 
@@ -68,6 +69,8 @@ void fuzz(Draws draws) {
         form<Replies>(Topic::kAnswer),
         form<ViewRequest>(Topic::kWatch),
         form<ViewMessage>(Topic::kView),
+        form<schedule::Inquiry>(Topic::kInquiry),
+        form<schedule::Testimony>(Topic::kTestimony),
     });
     const Buffer body = invent(inventor);
     // To every node, since few would pay it heed.

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "schedule/member_rig.h"
+#include "schedule/rivals.h"
 #include "schedule/vouching.h"
 
 namespace framelock::schedule::sim {
@@ -132,7 +133,8 @@ TEST_F(Starts, ALongStallEndsWithNoDiskAtAll) {
   EXPECT_EQ(logic(0).counters().joins, 1);
 }
 
-// Expected to fail: journal/seats.md shows why. The router that held the take says so when it comes back.
+// Expected to fail, since the desk has lost its note too: journal/seats.md shows why. The router that held
+// the take says so when it comes back.
 TEST_F(Starts, KnownBugADiskThatIsPutBackToWhenItsPartnerDroppedOutLosesATake) {
   run(2s);
   const Stored backup = *process(0)->disk;
@@ -157,6 +159,68 @@ TEST_F(Starts, ADiskThatIsPutBackToBeforeItsPartnerLastHeardItIsFoundOut) {
   restart(1);
   run(5s, {0, 1});
   EXPECT_EQ(logic(1).doubt(), Doubt::kThirdMissing);
+}
+
+class StartsWithADesk : public Starts {
+ protected:
+  StartsWithADesk() : Starts({.desk_remembers = true}) { run(2s); }
+
+  /// Member 0 goes back to before a take that member 1 has missed.
+  std::uint64_t roll_back_a_take() {
+    const Stored backup = *process(0)->disk;
+    const std::uint64_t take = acknowledged_take({0, 2});
+    replace(0, backup);
+    restart(2);
+    return take;
+  }
+  void silence_desk() {
+    for (const ProcessPtr& each : cluster.processes()) each->hears_desk = false;
+  }
+};
+
+TEST_F(StartsWithADesk, TwoThatLackAnAnswerWaitForTheThird) {
+  const std::uint64_t take = roll_back_a_take();
+  restart(1);
+  run(5s, {0, 1});
+  EXPECT_EQ(logic(0).doubt(), Doubt::kBehind);
+  run(1s);
+  EXPECT_TRUE(on_time(0) && has(0, take));
+}
+
+TEST_F(StartsWithADesk, TwoWaitForItButThreeDoNot) {
+  const std::uint64_t take = roll_back_a_take();
+  restart(1);
+  silence_desk();
+  run(5s, {0, 1});
+  EXPECT_EQ(logic(0).doubt(), Doubt::kDeskMissing);
+  run(1s);
+  EXPECT_TRUE(on_time(0) && has(0, take));
+}
+
+TEST_F(StartsWithADesk, ASurvivorStaysInItsGenerationWhileItIsSilent) {
+  restart(0);
+  silence_desk();
+  run(5s, {0, 1});
+  EXPECT_TRUE(logic(1).joined());
+  EXPECT_EQ(logic(1).doubt(), Doubt::kDeskMissing);
+}
+
+TEST_F(StartsWithADesk, AHungDiskHoldsUpNoStartWhileItIsSilent) {
+  acknowledged_take();
+  cut_power();
+  silence_desk();
+  run(4s, {0, 1, 2}, Hitch::kLastsDiskStalled);
+  EXPECT_TRUE(on_time(0) && on_time(1));
+}
+
+TEST_F(StartsWithADesk, ThreeThatLackAnAnswerWaitThoughOnlyOneHearsIt) {
+  const Stored backup = *process(2)->disk;
+  roll_back_a_take();
+  replace(2, backup);
+  restart(1);
+  process(0)->hears_desk = process(1)->hears_desk = false;
+  run(5s);
+  EXPECT_EQ(logic(0).doubt(), Doubt::kBehind);
 }
 
 class StartsWithHostClocks : public Starts {
@@ -191,6 +255,21 @@ TEST(Founders, ALeaverThatAloneSavedItsReplacementNeedsNoVouchingIfTheNewcomerHa
   const Ledger empty;
   offers.push_back({.node = node_of(3), .life = {4}, .ledger = &empty});
   EXPECT_TRUE(starts());
+}
+
+TEST(Rivals, OneOfTwoPrevailsAndAHigherNumberDoesNotHelp) {
+  const Generation old{1, 5};
+  const Generation later{1, 6};
+  const Generation latest{1, 7};
+  const auto expect_first = [](const std::vector<Milestone>& one, const std::vector<Milestone>& other) {
+    EXPECT_TRUE(prevails({one}, {other}));
+    EXPECT_FALSE(prevails({other}, {one}));
+  };
+  expect_first({{old, 10}}, {{old, 9}, {later, 20}});
+  expect_first({{old, 10}}, {{old, 10}, {later, 10}});
+  expect_first({{old, 10}, {later, 11}}, {{old, 10}});
+  expect_first({{old, 10}, {latest, 10}}, {{old, 9}, {later, 20}});
+  expect_first({{old, 10}, {later, 11}}, {{old, 10}, {latest, 20}});
 }
 
 TEST(Vouching, NeedsBothOffersNearTheNoteAndANumberAsHigh) {

@@ -1,4 +1,4 @@
-// schedule_sim storm|moves|story|match|odd|rise|leases RUNS [FIRST_SEED]
+// schedule_sim storm|moves|snapshots|story|match|odd|rise|leases RUNS [FIRST_SEED]
 // Runs that many seeds of the schedule's simulator, and stops at the first that fails.
 #include <fmt/core.h>
 
@@ -13,10 +13,12 @@ using namespace framelock::schedule::sim;
 int main(int count, char** words) {
   const std::vector<std::string> arguments(words + 1, words + count);
   const std::map<std::string, RunCounts (*)(std::uint64_t)> kinds{
-      {"storm", run_storm},   {"moves", run_moves},      {"story", run_story},       {"match", run_match},
-      {"odd", run_odd_match}, {"rise", run_rising_lead}, {"leases", run_lease_storm}};
+      {"storm", run_storm},      {"moves", run_moves},       {"snapshots", run_snapshots},
+      {"story", run_story},      {"match", run_match},       {"odd", run_odd_match},
+      {"rise", run_rising_lead}, {"leases", run_lease_storm}};
   if (arguments.size() < 2 || !kinds.contains(arguments[0])) {
-    fmt::print(stderr, "usage: schedule_sim storm|moves|story|match|odd|rise|leases RUNS [FIRST_SEED]\n");
+    fmt::print(stderr,
+               "usage: schedule_sim storm|moves|snapshots|story|match|odd|rise|leases RUNS [FIRST_SEED]\n");
     return 2;
   }
   const std::string& kind = arguments[0];

@@ -34,6 +34,7 @@ void restart_desk(Studio& studio, const std::string& hub, const ShowPtr& show, b
   const Volumes seen = keeps_its_store ? studio.desk(hub).log_witness().seen() : Volumes{};
   Disk& store = disk_of(studio, hub + "/desk");
   store.crash();
+  forget_schedules(store);
   store.contents.records.put("as-run/seen", encode(seen));
   studio.cluster.machine(id_of(hub + "/desk"))
       .start<Desk>(studio.as_version(show))
@@ -527,6 +528,7 @@ class MovedProduction : public PastProduction {
     for (const auto& [id, node] : show->nodes) {
       if (node.role != Role::kDesk) continue;
       studio.cluster.machine(id).kill();
+      forget_schedules(studio.cluster.disk(id));
       studio.cluster.machine(id).start<Desk>(studio.as_version(show));
     }
     studio.world.run_for(20s);

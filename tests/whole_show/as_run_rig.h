@@ -75,6 +75,20 @@ inline void start(Studio& studio, const std::string& router, const ShowPtr& show
   studio.cluster.machine(id_of(router)).start<Router>(version, disk);
 }
 
+/// No order has come before a schedule that `start` begins afresh, so a desk would speak against it. Call it
+/// while the desk is off.
+inline void forget_schedules(Disk& desks) {
+  for (const char* record : {"show/seats", "show/answered"}) desks.contents.records.put(record, std::nullopt);
+}
+
+inline void let_desks_forget(Studio& studio) {
+  for (const char* desk : {"a/desk", "b/desk"}) {
+    studio.cluster.stop(id_of(desk));
+    forget_schedules(disk_of(studio, desk));
+    studio.cluster.start(id_of(desk));
+  }
+}
+
 /// Its store was founded apart, as a rehearsal's or a trial's is.
 inline void start_in_another_show(Studio& studio, const std::string& node) {
   Engineer other(99, studio.cluster.engineer().first_version().file.text);

@@ -19,6 +19,7 @@ class SpareDisk : public testing::Test {
     stop_in_order(studio, kRouters);
     for (std::size_t each = 0; each < disks.size(); ++each)
       std::swap(disks.at(each), disk_of(studio, kRouters.at(each)).contents);
+    let_desks_forget(studio);
     restart(studio, kRouters, studio.show);
     return disks;
   }

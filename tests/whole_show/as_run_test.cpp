@@ -247,6 +247,7 @@ TEST(AsRunLog, AnOutputThatBeginsAfreshIsLogged) {
   studio.press(Take{to(2)});
   studio.world.run_for(3s);
   for (const std::string& router : kRouters) keep_only_the_log(disk_of(studio, router).contents);
+  let_desks_forget(studio);
   restart(studio, kRouters, studio.show);
   ASSERT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam1");
   EXPECT_THAT(fetch(studio, {}).cuts.back().sources, ElementsAre(name_of_the_day("v1/cam1")));

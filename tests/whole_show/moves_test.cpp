@@ -497,6 +497,7 @@ TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheyReachOnlyTheRece
   abandon(kRouters, kInB);
   order();
   stop(studio, kInB);
+  stop(studio, {"a/desk", "b/desk"});
   start(studio, kRouters);
   studio.world.run_for(8s);
   EXPECT_EQ(metric("a/r1", "schedule_joins_total"), 0);

@@ -28,9 +28,10 @@ TEST(TwoHistories, ARouterThatAloneHeldABookingSaysSoAndKeepsItsCopy) {
   const Disk::Contents snapshot = first.contents;
   const FrameNumber booking = book(studio, to(3));
   studio.world.run_for(2s);
-  stop(studio, {"a/r1", "a/r3"});
+  stop(studio, {"a/r1", "a/r3", "a/desk"});
   first.contents = snapshot;
-  start(studio, {"a/r1", "a/r2"});
+  studio.cluster.disk(id_of("a/desk")).contents = {};
+  start(studio, {"a/r1", "a/r2", "a/desk"});
   studio.world.run_for(10s);
   ASSERT_TRUE(studio.view().live);
   ASSERT_FALSE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));

@@ -49,8 +49,12 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
   const bool is_first_start =
       latest < first_era(production.added) && production.added > state.resumed_additions;
   // One that came with the founding may have an older release's schedule, on any two of the three.
-  const std::size_t needed = is_ordered || production.added > 1 ? 2 : 3;
-  const bool is_due = (is_ordered || is_first_start) && gathering.routers.size() >= needed;
+  const auto asks = [&](Id router) { return gathering.routers.contains(router); };
+  const bool are_enough =
+      is_ordered || production.added > 1
+          ? gathering.routers.size() >= 2
+          : gathering.routers.size() >= 3 && std::ranges::count_if(production.routers, asks) >= 2;
+  const bool is_due = (is_ordered || is_first_start) && are_enough;
   gathering.due_since = is_due ? std::min(gathering.due_since, now) : kNever;
   const std::uint64_t least = least_era(production.added, state.version) + (is_first_start ? 0 : 1);
   // Another of the catalogue's routers may have called for a later one.

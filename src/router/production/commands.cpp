@@ -329,7 +329,11 @@ bool PendingCommands::settle(MonoTime now) {
 
   std::map<Id, Replies> replies = queue_.take_replies(now, progress(), member_.durable());
   replies.erase(node_.self().id);  // Its own fallbacks.
-  for (const auto& [desk, reply] : replies) node_.send(now, desk, Topic::kAnswer, reply);
+  for (auto& [desk, reply] : replies) {
+    reply.production = member_.production();
+    reply.answered = member_.answered();
+    node_.send(now, desk, Topic::kAnswer, reply);
+  }
   return std::exchange(standby_changed_, false);
 }
 

@@ -35,6 +35,17 @@ std::string explain(schedule::Doubt doubt) {
            "the "
            "history that most of them have, and puts the cuts of all three in the as-run log.";
   }
+  if (doubt == schedule::Doubt::kLoneStore) {
+    return "Only one of its routers has a store of the earlier release, so acknowledged switches, bookings "
+           "and "
+           "locks may be missing. Put the other stores back if you have them. Then order a start.";
+  }
+  if (doubt == schedule::Doubt::kBehind) {
+    return "A desk has answered commands that the disks of the routers that are here lack, as after a disk "
+           "is put "
+           "back to a snapshot. Start the router that has them, restore a disk, or order a start without "
+           "them.";
+  }
   if (doubt == schedule::Doubt::kThirdMissing) {
     return "Only two of its routers are here, and their disks do not vouch for each other, so acknowledged "
            "switches, bookings and locks may be only on the third. Start that router, or order a start from "
@@ -77,6 +88,7 @@ void ProductionMember::on_show(MonoTime now) {
     cold_takes_.take_place(place);
     fallbacks_.take_place(place);
   }
+  witnesses_.on_show();
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
   adopter_.on_show(now);
@@ -91,7 +103,8 @@ void ProductionMember::on_in_hand(Id from, InHandMessage message) {
 
 void ProductionMember::on_submission(MonoTime now, Id from, const Submission& submission) {
   // Without show time it can neither judge a command nor close a slot.
-  if (node_.timebase().locked && usher_.is_seated()) commands_.add(now, *production_, from, submission);
+  if (node_.timebase().locked && usher_.is_seated() && !usher_.is_superseded(now))
+    commands_.add(now, *production_, from, submission);
 }
 
 void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest& inquiry) {
@@ -109,6 +122,8 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (cold_takes_.poll(now, *production_)) commands_.look_again();
   schedule::Conditions conditions = usher_.conditions(now, [this] { return what_it_lacks(); });
   conditions.lead = lead();
+  hear_desks(now);
+  conditions.desks = witnesses_.word(now);
   schedule::Effects effects = member_.poll(now, conditions);
   usher_.announce(now);
   for (const auto& report : effects.reports) node_.send(now, report.to, Topic::kSchedule, report);
@@ -134,6 +149,17 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   poll_at_ = std::min({effects.wake, era_asker_.poll(now), now + 100ms});
 }
 
+void ProductionMember::hear_desks(MonoTime now) {
+  const std::vector<Id> desks = witnesses_.poll(now);
+  if (desks.empty() || now < forked_alarm_until_) return;
+  forked_alarm_until_ = now + kMendedAlarmLasts;
+  forked_alarm_ = fmt::format(
+      "The running schedule lacks commands that were answered through {}, since it was started out of reach "
+      "of "
+      "that desk, on old disks or by an order. Check each output's camera, bookings and lock.",
+      list_names(node_.show(), desks));
+}
+
 /// It is rare, and someone must look at it, so the log says what it held.
 void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
   forked_alarm_until_ = now + kMendedAlarmLasts;
@@ -141,6 +167,10 @@ void ProductionMember::keep_other_history(MonoTime now, Buffer ledger) {
                 production_->name);
   const ScheduleState state = schedule::Ledger::read(ledger).value_or(schedule::Ledger{}).state;
   for (const std::string& work : find_work(node_.show(), state)) spdlog::error("there, {}", work);
+  forked_alarm_ =
+      "This router held acknowledged commands that the running schedule lacks, as after a start on "
+      "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
+      "against its log.";
   store_.put("other-history/" + production_->name, std::move(ledger), {});
 }
 
@@ -162,6 +192,12 @@ std::string ProductionMember::explain_order(MonoTime now) const {
         "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
         "switches. Start that router and the others on their own disks, or order a start from what is left.",
         leaver->name);
+  } else if (member_.doubt() == schedule::Doubt::kDeskMissing) {
+    text = fmt::format(
+        "Only two of its routers are here, and without {} they cannot tell whether they have every "
+        "acknowledged "
+        "command. Start the third router or that desk, or order a start from what these two hold.",
+        list_names(node_.show(), witnesses_.silent(now)));
   }
   return text +
          (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer.");
@@ -295,12 +331,12 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
   }
-  if (now < forked_alarm_until_) {
+  if (now < forked_alarm_until_) status.alarm("schedule_forked", name, forked_alarm_);
+  if (usher_.is_superseded(now)) {
     status.alarm(
-        "schedule_forked", name,
-        "This router held acknowledged commands that the running schedule lacks, as after a start on "
-        "a restored disk. It has joined, and has kept its own copy. Check the bookings and locks "
-        "against its log.");
+        "schedule_superseded", name,
+        "Its venues or receivers say that it has been ordered to start on other routers, which this one "
+        "does not reach. This router takes no more commands for it. Use a desk that reaches those.");
   }
   for (const auto& [router, heard] : member_.clones()) {
     if (now >= heard + kMendedAlarmLasts || !node_.show().nodes.contains(router)) continue;

@@ -9,6 +9,7 @@
 #include "router/production/saver.h"
 #include "router/production/tally_watchers.h"
 #include "router/production/watchers.h"
+#include "router/production/witnesses.h"
 
 namespace framelock {
 
@@ -30,6 +31,9 @@ class ProductionMember {
     tally_watchers_.on_request(now, gateway, request);
   }
   void on_era(MonoTime now, Id from, const EraReply& reply) { era_asker_.hear(now, from, reply); }
+  void on_testimony(MonoTime now, Id desk, const schedule::Testimony& testimony) {
+    witnesses_.hear(now, desk, testimony);
+  }
   void on_holder(Id receiver, const HolderMessage& message) { leasing_.lessor().hear(receiver, message); }
   bool on_sightings(MonoTime now, Id from, const SightingsMessage& message) {
     return fallbacks_.on_sightings(now, *production_, from, message);
@@ -55,6 +59,7 @@ class ProductionMember {
 
  private:
   void keep_other_history(MonoTime now, Buffer ledger);
+  void hear_desks(MonoTime now);
   std::string what_it_lacks() const;
   std::string explain_order(MonoTime now) const;
   Duration lead() const;
@@ -78,6 +83,7 @@ class ProductionMember {
   bool is_calm_ = false;
   Usher usher_{node_, member_, node_.show().rate, Attention::kActive, began_};
   EraAsker era_asker_{node_, store_, member_, usher_, id_, began_};
+  Witnesses witnesses_{node_, member_, usher_, id_, began_};
   Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;
@@ -101,6 +107,7 @@ class ProductionMember {
   std::uint64_t divergences_ = 0;
   MonoTime diverged_alarm_until_ = MonoTime::min();
   MonoTime forked_alarm_until_ = MonoTime::min();
+  std::string forked_alarm_;
 
   CutList cut_list_{.outputs = std::make_shared<const std::map<Id, OutputCuts>>()};
   FrameNumber cut_list_changed_ = 0;

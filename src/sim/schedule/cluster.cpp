@@ -105,6 +105,11 @@ std::vector<Packet> Cluster::poll(Process& process) {
   if (setup_.host_clock_error)
     conditions.least_generation =
         static_cast<std::uint64_t>((show_time_ + process.host_clock_error).time_since_epoch() / 1us);
+  conditions.desks.is_whole = process.hears_desk;
+  if (setup_.desk_remembers && process.hears_desk) {
+    conditions.desks.answered = {&desks_answers_, 1};
+    conditions.known = desks_seating_;
+  }
   Effects effects = process.logic->poll(now_, conditions);
   if (effects.wake <= now_) throw Violation("progress: a router asks to be woken in the past");
   process.wake = effects.wake;
@@ -142,7 +147,7 @@ Knowledge& Cluster::knowledge_of(const Disk& disk) {
 }
 
 void Cluster::judge_proposal(const Proposal& proposal) {
-  if (!proposed_.insert(proposal.generation).second) return;
+  if (setup_.desk_remembers || !proposed_.insert(proposal.generation).second) return;
   std::vector<std::pair<int, Disk>> founders;
   for (const Life& life : proposal.lives) {
     if (life != kNoLife) founders.push_back(started_on_.at(life.process));
@@ -217,6 +222,7 @@ void Cluster::observe(Process& process) {
         logic.airable().from(std::max(process.seen_committed, logic.committed() - kFramesAired) + 1);
     for (FrameNumber frame = frames.first; frame <= frames.last; ++frame)
       checker_.aired(logic.ledger(), frame);
+    desks_seating_ = std::max(desks_seating_, logic.seating());
     process.seen_changed = logic.state().changed;
     process.seen_committed = logic.committed();
   }
@@ -232,6 +238,7 @@ void Cluster::release_answers(Process& process) {
       continue;
     press.answered = show_time_;
     press.answer = answer;
+    desks_answers_ = std::max(desks_answers_, logic.answered());
     ++milestones_;
   }
 }

@@ -46,6 +46,7 @@ struct Process {
   std::vector<Pending> inbox;
   Duration host_clock_error{};
   bool hears_catalogue = true;
+  bool hears_desk = true;
   PerMember<Id> wanted{};  ///< As it last learnt them.
   MonoTime wake;
 
@@ -71,6 +72,7 @@ struct ClusterSetup {
   bool clocks_mostly_true = true;
   std::optional<Duration> host_clock_error;  ///< At most. Without it, hosts have no idea of the time.
   int routers = kMembers;                    ///< Those past the first three have no seat at first.
+  bool desk_remembers = false;               ///< Otherwise the routers have only their disks to go by.
 };
 
 struct Press {
@@ -166,6 +168,8 @@ class Cluster {
   std::optional<Era> called_;
   std::optional<int> absent_from_call_;
   Checker checker_;
+  Milestone desks_answers_;
+  Seating desks_seating_;
   MonoTime now_{1h};
   ShowTime show_time_{1'800'000'000s};
   Step step_ = 0;

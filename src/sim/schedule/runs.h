@@ -33,6 +33,10 @@ RunCounts run_storm(std::uint64_t seed);
 /// A storm on five routers, whose seats move and are taken by spares. It starts by an era.
 RunCounts run_moves(std::uint64_t seed);
 
+/// Seats move there and back between power cuts, after which some of five routers start on old snapshots. The
+/// desk remembers its answers, so none may be lost.
+RunCounts run_snapshots(std::uint64_t seed);
+
 /// Orders of events that are too rare to draw.
 RunCounts run_story(std::uint64_t seed);
 

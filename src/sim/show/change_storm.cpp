@@ -37,8 +37,14 @@ class ChangeStorm {
     if (plot_ == Plot::kForcedRemoval) engineer_.remove_in_use(500ms, true);
     world.run_for(1s);
     world.run_until(faults_.over_at());
-    if (recover_by(world.now() + kRecoversWithin + (faults_.are_several_disks_bad() ? kOrdersTake : 0s)))
+    if (recover_by(world.now() + kRecoversWithin + (faults_.are_several_disks_bad() ? kOrdersTake : 0s))) {
+      // Faults may have followed each other throughout, so that there is no answer to audit.
+      if (!stage_.outcome.counts.contains("commands acknowledged")) {
+        stage_.every(50ms, 200ms, world.now() + 2s, [this] { operators_.press(); });
+        world.run_for(4s);
+      }
       operators_.audit();
+    }
 
     if (const Node* desk = stage_.node_at(stage_.desks.front())) engineer_.moves().count_spares(desk->show());
     if (is_calm_) check_no_repeats(began);

@@ -1,0 +1,12 @@
+# A cancelled booking aired after a forced move back
+
+**Found by** the test of seats. A production moved to hub b, where a booking was cancelled and a lock ended. Hub b died, and the production was forced back. The booking aired, and the lock was back.
+
+**Cause.** A router that leaves keeps its last state, and an order took the most advanced state of its founders, whether or not they had seats.
+
+**Fix.** A router notes on its disk that the schedule has gone on without it. An order uses its state only as a later state of a seated router's, or if every desk shows that nothing has been answered since.
+Deleting the state on leaving would be simpler, but for a moment the leaver may be one of the two disks that have an answer.
+
+**Tests.** `OldDisks.OfRoutersThatWereLeftBringNothingBack*`, and `OldDisks.OfRoutersThatWereLeftServeAnOrder*` for the other side.
+
+**Cost.** Such a move starts on the initial cameras, as the manual always said.

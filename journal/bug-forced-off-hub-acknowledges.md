@@ -1,0 +1,14 @@
+# A hub that had been forced off went on acknowledging
+
+**Found by** the test of known bugs. Two hubs were cut apart, and a venue reached both. One was ordered to start the production, by a forced move or on two routers. The other acknowledged a take, a booking and a lock, which went when they met.
+
+**Cause.** Routers asked only receivers about later eras, and only before a start.
+
+**Fix.** They ask gateways too. A router takes no commands, under `schedule_superseded`, while all its receivers or all the gateways that it reaches know of a later era on other routers.
+It learns nothing from them and goes on airing, since a stolen bundle must not end a schedule. A desk's word does end it.
+
+**Test.** `OldDisks.AHubThatWasForcedOff*`.
+
+**Cost.** The old hub's operators get `unknown`.
+
+**What is left.** A hub that is cut off with a venue of its own sees just what it would see if the other hub had died, and then it must go on. When they meet, its desk's count raises `schedule_forked`, which names the desk but not each command.

@@ -1,0 +1,111 @@
+#include "router/production/witnesses.h"
+
+#include "node/seatings.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kAskEvery = 100ms;
+constexpr Duration kStoppedAfter = 200ms;
+/// Routers that this one cannot hear may be answering commands meanwhile.
+constexpr Duration kWordLasts = 2s;
+/// Long enough to open a link to a desk that is far away, and ask it.
+constexpr Duration kWaitForDesk = 1500ms;
+/// A router that lags, or whose generation has just ended, has found that out by then.
+constexpr Duration kSureAfter = 2s;
+
+}  // namespace
+
+void Witnesses::on_show() {
+  std::map<Id, Desk> desks;
+  for (const auto& [id, node] : node_.show().nodes) {
+    if (node.role == Role::kDesk) desks[id] = desks_[id];
+  }
+  desks_ = std::move(desks);
+  list_answered();
+}
+
+void Witnesses::list_answered() {
+  answered_.clear();
+  for (const auto& [id, desk] : desks_) {
+    if (desk.answered.commands > 0) answered_.push_back(desk.answered);
+  }
+}
+
+void Witnesses::hear(MonoTime now, Id from, const schedule::Testimony& testimony) {
+  Desk* desk = lookup(desks_, from);
+  if (desk == nullptr || testimony.process != member_.life().process || testimony.sent <= desk->asked_at ||
+      testimony.sent > now)
+    return;
+  desk->asked_at = testimony.sent;
+  // An earlier production may have had this one's name.
+  const bool is_of_this =
+      testimony.answered.generation.era >= first_era(node_.show().productions.at(id_).added);
+  const schedule::Milestone answered = is_of_this ? testimony.answered : schedule::Milestone{};
+  if (std::exchange(desk->answered, answered) != answered) {
+    desk->known_since = now;
+    desk->known_in_era = member_.papers().era;
+    list_answered();
+  }
+  const Seating& seating = testimony.seating;
+  desk->seating = seating;
+  const schedule::Generation& own = member_.ledger().generation;
+  // A generation that runs yields to no higher number, unless it has met that generation.
+  const bool may_be_a_rivals = usher_.is_running(now) && seating.era == own.era && seating.generation > own.number;
+  if (!may_be_a_rivals) node_.seatings().learn(id_, seating);
+}
+
+bool Witnesses::has_spoken(MonoTime now, const Desk& desk) const {
+  return desk.asked_at > std::max(usher_.ran_at(), now - kWordLasts);
+}
+
+bool Witnesses::is_given_up(MonoTime now, const Desk& desk) const {
+  const schedule::Ledger& ledger = member_.ledger();
+  if (desk.answered.commands == 0 || desk.answered.generation == ledger.generation || ledger.is_ruled_out_by(desk.seating)) return false;
+  const bool is_sure = usher_.is_seated() && member_.votes() && member_.durable() >= ledger.first &&
+                       now >= desk.known_since + kSureAfter;
+  return is_sure && (ledger.ancestors.empty() || ledger.lacks(desk.answered));
+}
+
+std::vector<Id> Witnesses::poll(MonoTime now) {
+  if (now < ask_at_) return {};
+  ask_at_ = now + kAskEvery;
+  const bool is_stopped = usher_.ran_at() < now - kStoppedAfter - 2 * node_.show().rate.period();
+  std::vector<Id> let_down;
+  for (auto& [id, desk] : desks_) {
+    desk.in_reach_since = node_.link(now, id).up ? std::min(desk.in_reach_since, now) : kNever;
+    const bool is_unsettled = desk.asked_at < desk.in_reach_since || (member_.joined() && member_.ledger().is_ruled_out_by(desk.seating));
+    schedule::Inquiry inquiry{id_, member_.life().process, now};
+    if (is_given_up(now, desk)) {
+      inquiry.correction = {desk.answered, member_.answered()};
+      if (std::max(desk.known_in_era, desk.answered.generation.era) >= member_.ledger().generation.era)
+        let_down.push_back(id);
+    }
+    if (is_stopped ||
+        (desk.in_reach_since != kNever && (inquiry.correction || is_unsettled)))
+      node_.call(now, id, Topic::kInquiry, inquiry);
+  }
+  return let_down;
+}
+
+schedule::DesksWord Witnesses::word(MonoTime now) const {
+  schedule::DesksWord word{answered_};
+  for (const auto& [id, desk] : desks_) {
+    if (has_spoken(now, desk)) continue;
+    word.is_whole = false;
+    const MonoTime since =
+        desk.in_reach_since == kNever ? began_ : std::max(desk.in_reach_since, usher_.ran_at());
+    word.is_awaited |= now < since + kWaitForDesk;
+  }
+  return word;
+}
+
+std::vector<Id> Witnesses::silent(MonoTime now) const {
+  std::vector<Id> silent;
+  for (const auto& [id, desk] : desks_) {
+    if (!has_spoken(now, desk)) silent.push_back(id);
+  }
+  return silent;
+}
+
+}  // namespace framelock

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "router/usher.h"
+#include "schedule/testimony.h"
+
+namespace framelock {
+
+/// Asks the show's desks how far a production's answers go: all the while that its schedule is stopped, and
+/// once when a desk comes into reach.
+class Witnesses {
+ public:
+  Witnesses(Node& node, const schedule::Member& member, const Usher& usher, Id production, MonoTime now)
+      : node_(node), member_(member), usher_(usher), id_(production), began_(now) {}
+
+  void on_show();
+  void hear(MonoTime now, Id from, const schedule::Testimony& testimony);
+  /// Returns the desks that have just been found to have answers which the running schedule lacks, unless an
+  /// order knowingly gave those up.
+  std::vector<Id> poll(MonoTime now);
+
+  /// It lasts until the next call of `hear` or `on_show`.
+  schedule::DesksWord word(MonoTime now) const;
+  /// Those that have not spoken since the schedule last ran.
+  std::vector<Id> silent(MonoTime now) const;
+
+ private:
+  struct Desk {
+    Seating seating;
+    schedule::Milestone answered;
+    MonoTime known_since;  ///< When it first named that milestone.
+    std::uint64_t known_in_era = 0;
+    MonoTime asked_at = MonoTime::min();  ///< Of the last inquiry that it has answered.
+    MonoTime in_reach_since = kNever;
+  };
+
+  bool has_spoken(MonoTime now, const Desk& desk) const;
+  bool is_given_up(MonoTime now, const Desk& desk) const;
+  void list_answered();
+
+  Node& node_;
+  const schedule::Member& member_;
+  const Usher& usher_;
+  Id id_;
+  MonoTime began_;
+  MonoTime ask_at_ = MonoTime::min();
+  std::map<Id, Desk> desks_;
+  std::vector<schedule::Milestone> answered_;
+};
+
+}  // namespace framelock

@@ -1,0 +1,266 @@
+// Disks that are put back to snapshots, routers that have lost their seats, and hubs that are cut apart.
+#include "node/seatings.h"
+#include "whole_show/changes.h"
+
+namespace framelock::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const Names kInB{"b/r1", "b/r2", "b/r3"};
+const Names kHubA{"a/r1", "a/r2", "a/r3", "a/r4", "a/receiver", "a/desk"};
+const Names kHubB{"b/r1", "b/r2", "b/r3", "b/desk"};
+const Names kDesks{"a/desk", "b/desk"};
+
+/// "home" is on a/r1 to a/r3, and on camera 4.
+class OldDisks : public testing::Test {
+ protected:
+  OldDisks() {
+    studio.press(Take{to(4)});
+    studio.world.run_for(2s);
+  }
+
+  std::string on(const Names& routers, const Names& catalogue) const {
+    const auto line = [](const Names& names) {
+      return fmt::format("routers = [\"{}\"]\n", fmt::join(names, "\", \""));
+    };
+    return std::string(opening).insert(opening.find("output = ["), line(routers)) + "\n[catalogue]\n" +
+           line(catalogue);
+  }
+  void apply(const std::string& text, Insistence insistence = Insistence::kAsk) {
+    ASSERT_EQ(apply_text(studio, text, insistence, "b/desk").result, ApplyResult::kApplied);
+  }
+  Names seats(Id schedule = kHome, const std::string& node = "b/desk") const {
+    Names names;
+    for (const Id router : machine_of(studio, node).node()->seatings().of(schedule).routers)
+      names.push_back(studio.show->name_of(router));
+    std::ranges::sort(names);
+    return names;
+  }
+  void move_to_hub_b(const Names& catalogue = kInB) {
+    apply(on(kInB, catalogue));
+    studio.world.run_until([&] { return seats() == kInB && seats(kReservedId) == catalogue; }, 30s);
+    studio.world.run_for(3s);
+  }
+  void order() {
+    studio.world.run_for(5s);
+    studio.desk("b").post([this](MonoTime now) { studio.desk("b").order_start(now, kHome); });
+    studio.world.run_for(7s);
+  }
+  void snapshot(const Names& nodes) {
+    for (const std::string& node : nodes) snapshots[node] = studio.cluster.disk(id_of(node)).contents;
+  }
+  void put_back(const Names& nodes) {
+    for (const std::string& node : nodes) studio.cluster.disk(id_of(node)).contents = snapshots.at(node);
+  }
+  Names all_but(const Names& nodes) const {
+    Names rest;
+    for (const auto& [id, node] : studio.show->nodes) {
+      if (std::ranges::count(nodes, node.name) == 0) rest.push_back(node.name);
+    }
+    return rest;
+  }
+  void cut_apart(const Names& one, const Names& other) {
+    studio.world.tap = [=, this](const Machine& sender, const Address& /*from*/, const Batch& batch) {
+      const auto goes = [&](const Names& from, const Names& towards) {
+        return std::ranges::count(from, sender.config().name) > 0 &&
+               std::ranges::any_of(towards, [&](const std::string& node) {
+                 return std::ranges::count(studio.show->nodes.at(id_of(node)).paths, batch.peer,
+                                           &Endpoint::address) > 0;
+               });
+      };
+      return !goes(one, other) && !goes(other, one);
+    };
+  }
+  Answer press_in_b(Action action) {
+    return studio.submit(
+        {.operator_name = "anna", .sender = "anna", .production = kHome, .action = std::move(action)}, "b");
+  }
+  void work_in_b() {
+    ASSERT_EQ(press_in_b(Take{to(2)}).result, Result::kAck);
+    ASSERT_EQ(press_in_b(Lock{kOutput}).result, Result::kAck);
+    studio.world.run_for(1s);
+  }
+  void expect_on_air(const std::string& camera, const std::string& locked_by) {
+    EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), camera);
+    const Watched watched = studio.view("b");
+    ASSERT_TRUE(watched.live);
+    EXPECT_EQ(watched.view->outputs.at(kOutput).locked_by, locked_by);
+  }
+  void expect_work_kept() { expect_on_air("v1/cam2", "anna"); }
+  void expect_wait(const std::string& why) {
+    studio.world.run_for(10s);
+    EXPECT_FALSE(studio.view().live);
+    EXPECT_THAT(alarms(studio, "a/r2", "start_needs_order"), HasSubstr(why));
+  }
+  std::string forks(const Names& routers) const {
+    std::string texts;
+    for (const std::string& router : routers) texts += alarms(studio, router, "schedule_forked");
+    return texts;
+  }
+  /// Only a/r3 is left with the work. All three routers are off.
+  void roll_back_one() {
+    stop(studio, {"a/r2"});
+    snapshot({"a/r1"});
+    work_in_b();
+    stop(studio, {"a/r1", "a/r3"});
+    put_back({"a/r1"});
+  }
+  void roll_back_all() {
+    snapshot(kRouters);
+    work_in_b();
+    stop(studio, kRouters);
+    put_back(kRouters);
+  }
+  /// Those of hub a's nodes go back to before a move, and run by themselves for that long.
+  void wake_the_hub_that_was_left(const Names& nodes, Duration alone) {
+    snapshot(nodes);
+    move_to_hub_b();
+    work_in_b();
+    stop(studio, nodes);
+    put_back(nodes);
+    cut_apart(nodes, all_but(nodes));
+    start(studio, nodes);
+    studio.world.run_for(alone);
+    ASSERT_THAT(alarms(studio, "a/r1", "schedule_not_joined"), IsEmpty());
+  }
+
+  Studio studio{drill::parse_drill(R"(
+      video = { mbps = 0.1, sound_channels = 0 }
+      venue = [{ name = "v1", cameras = 4 }]
+      hub = [{ name = "a", routers = 4 }, { name = "b", routers = 3 }]
+      network = { delay_ms = 40, loss = 0 }
+      production = [{ name = "home", outputs = 1, survive = "router", delay_ms = 300 }])")};
+  std::string opening = text_at(studio);
+  std::map<std::string, Disk::Contents> snapshots;
+};
+
+TEST_F(OldDisks, OfTwoRoutersWaitForTheThirdThoughTheDesksLostPowerToo) {
+  roll_back_one();
+  restart(studio, kDesks);
+  start(studio, {"a/r1", "a/r2"});
+  expect_wait("A desk has answered commands");
+  start(studio, {"a/r3"});
+  studio.world.run_for(4s);
+  expect_work_kept();
+}
+
+TEST_F(OldDisks, OfTwoRoutersWaitForASilentDeskOrAnOrder) {
+  roll_back_one();
+  stop(studio, {"b/desk"});
+  start(studio, {"a/r1", "a/r2"});
+  expect_wait("without b/desk");
+  studio.desk().post([this](MonoTime now) { studio.desk().order_start(now, kHome); });
+  studio.world.run_for(7s);
+  EXPECT_TRUE(studio.view().live);
+}
+
+TEST_F(OldDisks, OfAllThreeNeedOneOrder) {
+  roll_back_all();
+  start(studio, kRouters);
+  expect_wait("A desk has answered commands");
+  order();
+  expect_on_air("v1/cam4", "");
+  EXPECT_THAT(forks(kRouters), IsEmpty());
+  restart(studio);
+  expect_on_air("v1/cam4", "");
+}
+
+TEST_F(OldDisks, OfAllThreeAreFoundOutByADeskThatComesLate) {
+  roll_back_all();
+  stop(studio, {"b/desk"});
+  start(studio, kRouters);
+  studio.world.run_for(4s);
+  ASSERT_TRUE(studio.view().live);
+  start(studio, {"b/desk"});
+  studio.world.run_for(5s);
+  EXPECT_THAT(forks(kRouters), HasSubstr("b/desk"));
+  restart(studio);
+  expect_on_air("v1/cam4", "");
+}
+
+TEST_F(OldDisks, OfRoutersThatWereLeftCostTheShowNothing) {
+  wake_the_hub_that_was_left(kRouters, 15s);
+  const FrameNumber first = studio.leaving_in(0s);
+  studio.world.tap = nullptr;
+  studio.world.run_for(15s);
+  expect_work_kept();
+  EXPECT_EQ(repeats_from(studio, first), 0);
+  EXPECT_EQ(seats(kReservedId), kInB);
+}
+
+TEST_F(OldDisks, OfAWholeHubYieldThoughItHasAnsweredCommandsAndSeatedASpare) {
+  wake_the_hub_that_was_left(kHubA, 15s);
+  ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
+  stop(studio, {"a/r3"});
+  studio.world.run_for(40s);
+  ASSERT_EQ(seats(kHome, "a/desk"), (Names{"a/r1", "a/r2", "a/r4"}));
+  studio.world.tap = nullptr;
+  studio.world.run_for(15s);
+  expect_work_kept();
+  EXPECT_EQ(seats(), kInB);
+  EXPECT_EQ(seats(kReservedId), kInB);
+  EXPECT_THAT(forks(kInB), HasSubstr("a/desk"));
+
+  start(studio, {"a/r3"});
+  apply(on(kRouters, kRouters));
+  studio.world.run_for(30s);
+  EXPECT_EQ(seats(), kRouters);
+  expect_work_kept();
+}
+
+TEST_F(OldDisks, OfRoutersThatWereLeftBringNothingBackAfterAForcedMoveBack) {
+  const FrameNumber booking = book(studio, to(3));
+  studio.press(Lock{kOutput});
+  move_to_hub_b(kRouters);
+  ASSERT_EQ(studio.press(CancelAt{booking}).result, Result::kAck);
+  stop(studio, kInB);
+  apply(on(kRouters, kRouters));
+  order();
+  expect_on_air("v1/cam1", "");
+  EXPECT_FALSE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
+}
+
+TEST_F(OldDisks, OfRoutersThatWereLeftServeAnOrderIfNothingHasBeenAnsweredSince) {
+  work_in_b();
+  move_to_hub_b(kRouters);
+  stop(studio, kInB);
+  apply(on(kRouters, kRouters));
+  order();
+  expect_work_kept();
+}
+
+TEST_F(OldDisks, FromBeforeAMoveStartNothingByThemselvesThoughTheFileWantsTheirRouters) {
+  snapshot(kRouters);
+  move_to_hub_b();
+  work_in_b();
+  stop(studio, kRouters);
+  put_back(kRouters);
+  apply(on(kRouters, kInB));
+  stop(studio, kHubB);
+  start(studio, kRouters);
+  expect_wait("which do not answer");
+}
+
+TEST_F(OldDisks, AHubThatWasForcedOffAcknowledgesNothingOnceItsVenueKnows) {
+  cut_apart(kHubA, kHubB);
+  studio.world.run_for(5s);
+  apply(on(kInB, kInB), Insistence::kOrderCatalogue);
+  order();
+  ASSERT_TRUE(studio.view("b").live);
+  EXPECT_EQ(studio.press(Lock{kOutput}).result, Result::kUnknown);
+  EXPECT_THAT(alarms(studio, "a/r1", "schedule_superseded"), HasSubstr("no more commands"));
+}
+
+TEST_F(OldDisks, APlainMoveRaisesNoAlarmAboutItsSeats) {
+  begin_apply(studio, on(kInB, kInB));
+  for (int step = 0; step < 3000 && seats() != kInB; ++step) {
+    studio.world.run_for(10ms);
+    for (const std::string& router : kInB) ASSERT_THAT(alarms(studio, router, "seats_differ"), IsEmpty());
+  }
+  EXPECT_EQ(seats(), kInB);
+}
+
+}  // namespace
+}  // namespace framelock::sim
