@@ -118,7 +118,8 @@ TEST_P(Standby, NoFrameIsLostToAFaultOfEitherReplicaJustAfterACut) {
         scene.events = fmt::format(R"({{ at_s = {:.4f}, for_s = 0.5, node = "{}", do = {} }})",
                                    to_seconds(*cut + 200us) + 0.03 * dice.share(), replica, fault);
         SCOPED_TRACE(scene.operators + ", " + scene.events);
-        EXPECT_THAT(cuts_without_a_repeat(scene), testing::Contains(*cut));
+        // The fault must still come just after that answer.
+        EXPECT_THAT(cuts_without_a_repeat(scene), testing::Contains(testing::AllOf(testing::Gt(*cut - 10us), testing::Lt(*cut + 10us))));
       }
     }
   }

@@ -578,6 +578,7 @@ TEST_F(MovedProduction, ThatWentBackWhileItsNewRoutersWereOffIsNotMissed) {
   const auto start_only = [&](const ShowPtr& show) {
     for (const Id router : show->sites.at(id_of("a")).routers) kill(studio, show->name_of(router));
     for (const Id router : show->productions.at(early.id).routers) {
+      studio.cluster.disk(router).contents.records.put("show/seats", std::nullopt);
       studio.cluster.disk(router).contents.schedules.erase(early.id);
       start(studio, show->name_of(router), show);
     }

@@ -51,7 +51,8 @@ void Witnesses::hear(MonoTime now, Id from, const schedule::Testimony& testimony
   desk->seating = seating;
   const schedule::Generation& own = member_.ledger().generation;
   // A generation that runs yields to no higher number, unless it has met that generation.
-  const bool may_be_a_rivals = usher_.is_running(now) && seating.era == own.era && seating.generation > own.number;
+  const bool may_be_a_rivals =
+      usher_.is_running(now) && seating.era == own.era && seating.generation > own.number;
   if (!may_be_a_rivals) node_.seatings().learn(id_, seating);
 }
 
@@ -61,7 +62,9 @@ bool Witnesses::has_spoken(MonoTime now, const Desk& desk) const {
 
 bool Witnesses::is_given_up(MonoTime now, const Desk& desk) const {
   const schedule::Ledger& ledger = member_.ledger();
-  if (desk.answered.commands == 0 || desk.answered.generation == ledger.generation || ledger.is_ruled_out_by(desk.seating)) return false;
+  if (desk.answered.commands == 0 || desk.answered.generation == ledger.generation ||
+      ledger.is_ruled_out_by(desk.seating))
+    return false;
   const bool is_sure = usher_.is_seated() && member_.votes() && member_.durable() >= ledger.first &&
                        now >= desk.known_since + kSureAfter;
   return is_sure && (ledger.ancestors.empty() || ledger.lacks(desk.answered));
@@ -74,15 +77,15 @@ std::vector<Id> Witnesses::poll(MonoTime now) {
   std::vector<Id> let_down;
   for (auto& [id, desk] : desks_) {
     desk.in_reach_since = node_.link(now, id).up ? std::min(desk.in_reach_since, now) : kNever;
-    const bool is_unsettled = desk.asked_at < desk.in_reach_since || (member_.joined() && member_.ledger().is_ruled_out_by(desk.seating));
+    const bool is_unsettled = desk.asked_at < desk.in_reach_since ||
+                              (member_.joined() && member_.ledger().is_ruled_out_by(desk.seating));
     schedule::Inquiry inquiry{id_, member_.life().process, now};
     if (is_given_up(now, desk)) {
       inquiry.correction = {desk.answered, member_.answered()};
       if (std::max(desk.known_in_era, desk.answered.generation.era) >= member_.ledger().generation.era)
         let_down.push_back(id);
     }
-    if (is_stopped ||
-        (desk.in_reach_since != kNever && (inquiry.correction || is_unsettled)))
+    if (is_stopped || (desk.in_reach_since != kNever && (inquiry.correction || is_unsettled)))
       node_.call(now, id, Topic::kInquiry, inquiry);
   }
   return let_down;
