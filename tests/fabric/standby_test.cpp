@@ -119,7 +119,8 @@ TEST_P(Standby, NoFrameIsLostToAFaultOfEitherReplicaJustAfterACut) {
                                    to_seconds(*cut + 200us) + 0.03 * dice.share(), replica, fault);
         SCOPED_TRACE(scene.operators + ", " + scene.events);
         // The fault must still come just after that answer.
-        EXPECT_THAT(cuts_without_a_repeat(scene), testing::Contains(testing::AllOf(testing::Gt(*cut - 10us), testing::Lt(*cut + 10us))));
+        EXPECT_THAT(cuts_without_a_repeat(scene),
+                    testing::Contains(testing::AllOf(testing::Gt(*cut - 10us), testing::Lt(*cut + 10us))));
       }
     }
   }
