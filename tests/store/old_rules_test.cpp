@@ -63,9 +63,9 @@ TEST_F(OldRules, GiveTheScheduleThatWasShownWhichTodaysWouldNot) {
       EXPECT_EQ(output.cuts.at(cut["frame"]).cameras, ids_in(cut["cameras"]));
   }
   EXPECT_EQ(migrated.papers, as_written.papers);
-  const Id follower = id_of("p/clean");
-  EXPECT_NE(Ledger::restore(as_written).value().state.outputs.at(follower).cuts.size(),
-            ledger.state.outputs.at(follower).cuts.size());
+  const Id plain = id_of("p/plain");
+  EXPECT_NE(Ledger::restore(as_written).value().state.outputs.at(plain).preview(),
+            ledger.state.outputs.at(plain).preview());
 }
 
 TEST_F(OldRules, LeaveAFollowerThatGetsItsMissingBookingAtTheNextTake) {
