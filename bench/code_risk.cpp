@@ -2,7 +2,6 @@
 // sudden death and the gateway's learning of it. Each path loses packets on its own, in runs.
 // With --dies it is a path or a twin gateway that dies, and with --sliced the frame leaves in slices.
 // With --rides it goes in the batches of a picture of 750 kB, as a sound does.
-// With --resends the delay has time for two, for which router 1 asks: it is the first replica.
 // With --ideal it is the best that any code could do, in which any packets serve as well as any others.
 #include <fmt/core.h>
 
@@ -28,7 +27,6 @@ struct Options {
   bool twins = false;
   bool sliced = false;
   bool rides = false;
-  bool resends = false;
   double ideal = 0;  ///< Packets for each of data.
   double sudden_loss = 0;
   std::int64_t frames = 10'000'000;
@@ -69,7 +67,6 @@ std::vector<SymbolGroup> ideal_groups(const Options& options, const Shape& shape
 void add_packets(const Options& options, const Shape& shape, double loss, Part part, PathPackets& paths) {
   const std::vector<SymbolGroup> ideal = ideal_groups(options, shape);
   Route route{.cover = Cover::kAnyPathOrPeer, .loss = loss, .part = part, .first_replica = kFirstReplica};
-  route.counts_on_resends = options.resends && part == Part::kAllRows;
   for (std::uint32_t peer = 1; peer <= options.routers; ++peer) {
     for (Path path = 1; path <= options.paths; ++path) route.lanes.push_back({Id{peer}, path});
   }
@@ -114,23 +111,6 @@ double bytes_ratio(const Options& options, const Shape& shape, double loss, bool
   return packets / shape.symbols;
 }
 
-/// A request and its answer each go down every path that is left. Returns how many of the `lacking` symbols
-/// are lost on all of them. Each resend meets the paths afresh, since it is a round trip after the last.
-int left_by_resend(const Options& options, int lacking, double loss, double run, std::mt19937_64& random) {
-  const int paths = options.paths - (options.dies == "path" ? 1 : 0);
-  const auto happens = [&](double chance) { return std::bernoulli_distribution(chance)(random); };
-  if (lacking == 0 || happens(std::pow(loss, paths))) return lacking;
-  std::vector<bool> lost(lacking, true);
-  for (int path = 0; path < paths; ++path) {
-    bool is_losing = happens(loss);
-    for (auto&& is_lost : lost) {
-      is_lost = is_lost && is_losing;
-      is_losing = is_losing ? !happens(1 / run) : happens(loss / (1 - loss) / run);
-    }
-  }
-  return static_cast<int>(std::ranges::count(lost, true));
-}
-
 std::int64_t frames_lost(const Options& options, Shape shape, double loss, double run) {
   const PathPackets paths = packets_of(options, shape, loss, options.twins || options.dies == "twin");
   loss = std::max(loss, options.sudden_loss);
@@ -139,8 +119,6 @@ std::int64_t frames_lost(const Options& options, Shape shape, double loss, doubl
     shape.blocks = 1;
     shape.data_rows = shape.symbols;
   }
-  const bool is_asked_for =
-      options.resends && (options.dies != "router" || Id{options.which} != kFirstReplica);
   // By scan. A router that gets none of it cannot use those slices.
   std::array<int, 2 * (kMostRouters + 1)> parity_at{};
   std::vector<int> spare(shape.blocks, -static_cast<int>(shape.data_rows));
@@ -189,8 +167,6 @@ std::int64_t frames_lost(const Options& options, Shape shape, double loss, doubl
       lacking += --copies[sent.index] == 0 && --spare[shape.block_of(sent.index)] < 0 ? 1 : 0;
     for (const Sent& sent : gone) spare[shape.block_of(sent.index)] += copies[sent.index]++ == 0 ? 1 : 0;
     gone.clear();
-    for (int resend = 0; is_asked_for && resend < 2; ++resend)
-      lacking = left_by_resend(options, lacking, loss, run, random);
     lost += lacking > 0 ? 1 : 0;
   }
   return lost;
@@ -212,7 +188,6 @@ int main(int argc, char** argv) {
   app.add_option("--which", options.which, "The router or path that dies");
   app.add_option("--routers", options.routers)->check(CLI::Range(1, kMostRouters));
   app.add_option("--ideal", options.ideal, "Packets for each of data")->check(CLI::Range(1.0, 4.0));
-  app.add_flag("--resends", options.resends);
   app.add_flag("--twins", options.twins);
   app.add_flag("--sliced", options.sliced);
   app.add_flag("--rides", options.rides);

@@ -132,24 +132,6 @@ class Deal {
            risk(shape, rows - at_stake, rows, loss) <= kFailureRisk;
   }
 
-  /// The same for a thin copy, which is to be as safe as one of `usual_rows`. Resends take that many `paths`.
-  bool is_enough_with_resends(const Shape& shape, double loss, std::uint32_t usual_rows,
-                              std::uint32_t paths) const {
-    const std::uint32_t on_a_path = std::ranges::max(on_path_);
-    const std::uint32_t on_a_peer = peers_.size() > 1 ? std::ranges::max(on_peer_) : 0;
-    // A failure need leave no rows to spare, but it must leave only small holes.
-    if (rows_ < shape.data_rows + std::max(on_a_path, on_a_peer)) return false;
-    // Nobody asks in time if the first replica fails. That must leave a row more than a dead router leaves of
-    // the usual copy, in which part of a long run of loss would fall on that router's packets.
-    if (rows_ <= usual_rows - usual_rows / kLeastHolders ||
-        risk(shape, rows_ - 1, on_a_path, loss) > kFailureRisk)
-      return false;
-    // Either the request or the answer is lost on every path that is left.
-    const double resend_fails = 2 * std::pow(loss, paths - 1);
-    return risk(shape, rows_ - on_a_path, on_a_path, loss) * resend_fails * resend_fails <=
-           risk(shape, usual_rows - usual_rows / paths, on_a_path, loss);
-  }
-
   std::uint32_t rows() const { return rows_; }
   std::vector<RowShare> shares() const {
     std::vector<RowShare> shares;
@@ -352,28 +334,6 @@ std::uint32_t rows_in(const std::vector<RowShare>& shares) {
   return rows;
 }
 
-/// A **thin** copy leaves a failed path or holder to resends. Only the first replica asks for those in time,
-/// so its own failure must take nothing: it holds no row, unless it is the only holder. Empty unless that
-/// takes fewer rows than `usual_rows`.
-std::vector<RowShare> thin_copy(const Route& route, const Shape& shape, std::uint64_t turn,
-                                std::uint32_t usual_rows) {
-  const auto paths =
-      static_cast<std::uint32_t>(std::ranges::count(route.lanes, route.first_replica, &Lane::peer));
-  if (paths < 2) return {};
-  Route holders = route;
-  if (route.peers().size() > 1) {
-    std::erase_if(holders.lanes, [&](const Lane& lane) {
-      return lane.peer == route.first_replica || std::ranges::count(route.other_firsts, lane.peer) > 0;
-    });
-    if (holders.peers().size() < 2) return {};
-  }
-  for (Deal deal(holders, turn); deal.rows() < std::min(usual_rows, kMaxRows); deal.add_row()) {
-    if (deal.is_enough_with_resends(shape, std::clamp(route.loss, kLeastLoss, kMostLoss), usual_rows, paths))
-      return deal.shares();
-  }
-  return {};
-}
-
 /// The two quickest paths carry just what they would at a shorter delay, so a longer one is never worse. The
 /// third carries a copy of what the first does.
 std::vector<RowShare> cover_two_paths(const Route& route, const Shape& shape, std::uint64_t turn) {
@@ -382,7 +342,6 @@ std::vector<RowShare> cover_two_paths(const Route& route, const Shape& shape, st
   const auto same_path = [](const Lane& one, const Lane& other) { return one.path == other.path; };
   lanes.erase(std::unique(lanes.begin(), lanes.end(), same_path), lanes.end());
   Route pair = route;
-  pair.counts_on_resends = false;
   std::erase_if(pair.lanes,
                 [&](const Lane& lane) { return lane.path != lanes[0].path && lane.path != lanes[1].path; });
   std::vector<RowShare> shares = allot_rows(pair, shape, turn);
@@ -401,8 +360,7 @@ std::vector<RowShare> cover_two_paths(const Route& route, const Shape& shape, st
 /// The other lanes carry what they would without those in doubt, which get a bare copy of their own.
 std::vector<RowShare> hedge(const Route& route, const Shape& shape, std::uint64_t turn) {
   Route sound = route;
-  sound.counts_on_resends = false;
-  Route doubted = sound;
+  Route doubted = route;
   std::erase_if(sound.lanes, std::mem_fn(&Lane::is_in_doubt));
   std::erase_if(doubted.lanes, std::not_fn(&Lane::is_in_doubt));
   for (Lane& lane : doubted.lanes) lane.is_in_doubt = false;
@@ -424,9 +382,6 @@ std::vector<RowShare> allot_rows(const Route& route, const Shape& shape, std::ui
     return whole_copies(route, shape, turn);
   if (route.covers_two_paths && route.paths() > 2) return cover_two_paths(route, shape, turn);
   std::vector<RowShare> coded = coded_copy(route, shape, turn);
-  if (route.counts_on_resends) {
-    if (auto thin = thin_copy(route, shape, turn, rows_in(coded)); !thin.empty()) return thin;
-  }
   // Both replicas of a coded frame also ask each other holder for its share. Twins split that cost.
   const std::size_t fetches = (route.peers().size() - 1) * (route.part == Part::kAllRows ? 2 : 1);
   const std::size_t coded_cost = rows_in(coded) + fetches / shape.blocks;

@@ -150,10 +150,7 @@ Crossing Route::narrow(Supply supply, Duration time_left) {
     if (!seen[lane.path]) ways.push_back(lane.way);
     seen.set(lane.path);
   }
-  const std::span all_ways(ways.data(), ways.size());
-  Crossing crossing = plan_crossing(supply, all_ways, time_left);
-  counts_on_resends = counts_on_resends && leaves_time_for_two_resends(supply.rate(), all_ways, time_left);
-  resend_time = counts_on_resends ? time_for_two_resends(supply.rate(), all_ways) : 0ns;
+  Crossing crossing = plan_crossing(supply, {ways.data(), ways.size()}, time_left);
   // In a hurry the data must leave first, whoever gets it.
   if (crossing.pacing < FrameTimeline::venue_pacing(supply.rate())) first_replica = {};
   if (own_paths.any() && std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); }) > 1)

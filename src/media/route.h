@@ -84,11 +84,6 @@ struct Route {
   bool is_bare = false;
   /// As in a Subscription. It is dealt the data.
   Id first_replica{};
-  /// That replica asks again for whatever the hub lacks, and is answered. So a frame that has the time, as
-  /// `narrow` judges, needs parity only for the failure of that replica itself.
-  bool counts_on_resends = false;
-  Duration resend_time{};  ///< What `narrow` has allowed for that.
-  Peers other_firsts;      ///< Of other outputs that air the frame, which may be left to ask alone.
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in

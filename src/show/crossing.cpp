@@ -52,14 +52,6 @@ Duration easy_crossing_time(Rate rate, std::span<const Duration> ways) {
   return FrameTimeline::venue_pacing(rate) + std::ranges::max(ways) + FrameTimeline::router_pacing(rate);
 }
 
-Duration time_for_two_resends(Rate rate, std::span<const Duration> ways) {
-  // A replica waits for the next frame, and then asks its neighbours twice.
-  const Duration noticing = rate.period() + 10ms;
-  const Duration resend =
-      2 * two_quickest(ways).second + FrameTimeline::venue_pacing(rate) + FrameTimeline::kRouterHandling;
-  return noticing + 2 * resend;
-}
-
 std::vector<Duration> usual_ways(const Show& show, Id from_site, Id to_site) {
   const auto* delays = lookup(show.usual_delays, std::pair(from_site, to_site));
   if (delays == nullptr) return {show.usual_delay(from_site, to_site)};

@@ -54,13 +54,6 @@ Duration least_crossing_time(Supply supply, std::span<const Duration> ways);
 /// The least `time_left` in which a frame takes all of these paths, at an easy pace.
 Duration easy_crossing_time(Rate rate, std::span<const Duration> ways);
 
-/// What that frame needs besides, to be asked for and sent again twice over, though the quickest path has
-/// failed.
-Duration time_for_two_resends(Rate rate, std::span<const Duration> ways);
-inline bool leaves_time_for_two_resends(Rate rate, std::span<const Duration> ways, Duration time_left) {
-  return easy_crossing_time(rate, ways) + time_for_two_resends(rate, ways) <= time_left;
-}
-
 /// What the show file says of the paths between two sites, with the jitter of an ordinary route.
 std::vector<Duration> usual_ways(const Show& show, Id from_site, Id to_site);
 

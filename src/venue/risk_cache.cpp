@@ -8,7 +8,6 @@ bool RiskCache::outlasts_two_failures(Route route, const Shape& shape) {
   constexpr std::size_t kMostAnswers = 1024;
   if (answers_.size() >= kMostAnswers) answers_.clear();
   route.loss = std::ceil(route.loss * 1000) / 1000;
-  if (route.counts_on_resends) return false;
   Arrangement arrangement;
   Id peer{};
   for (const Lane& lane : route.lanes) {

@@ -27,7 +27,7 @@ struct Copy {
   int paths = 0;        ///< Counting one of a twin that keeps apart.
   Duration quickest{};  ///< As in its Route.
   MonoTime sent_by;
-  MonoTime arrival;  ///< Of its last packet, or of the resends that it counts on.
+  MonoTime arrival;  ///< Of its last packet.
   Part part = Part::kAllRows;
 
   Copy(Id to, const Route& route, MonoTime last_packet)
@@ -36,7 +36,7 @@ struct Copy {
         paths(route.paths() + (route.is_apart ? 1 : 0)),
         quickest(route.quickest),
         sent_by(last_packet),
-        arrival(sent_by + std::ranges::max(route.lanes, {}, &Lane::way).way + route.resend_time),
+        arrival(sent_by + std::ranges::max(route.lanes, {}, &Lane::way).way),
         part(route.part) {}
 
   /// When word that it was lost can first have come back. The paths that are up may have changed since it

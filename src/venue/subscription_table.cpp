@@ -356,19 +356,14 @@ std::vector<Id> SubscriptionTable::subscribers_of(const NodeConfig& subscriber,
   return routers_at(node_.show(), *production, subscriber.site);
 }
 
-/// Only a frame on air is asked for again. Small frames have too few bytes to be worth the asking, and twins
-/// each need all their parity for the other's failure.
-bool SubscriptionTable::counts_on_resends(const Request& request) const {
-  const Show& show = node_.show();
-  const auto& [subscriber, subscription] = request;
-  const Flow& flow = show.flows.at(subscription.flow);
-  const Hub& hub = hubs_.at(subscriber->site);
-  return subscription.priority == Priority::kOnAir && subscriber->role == Role::kRouter &&
-         show.protection == Protection::kCoded && usual_shape(show, flow).rows_in_a_run() == 1 &&
-         !show.twin_of(node_.self().id) && node_.self().site != subscriber->site &&
-         hub.controller.has_room_to_spare() && !hub.has_limits &&
-         leaves_time_for_two_resends(show.rate, usual_ways(show, flow.site, subscriber->site),
-                                     subscription.delay - flow.intake);
+/// Whether it answers probes, but by no path that could bring it those frames in time.
+bool SubscriptionTable::is_too_slow(MonoTime now, Id router, const Subscription& subscription) const {
+  const Flow& flow = node_.show().flows.at(subscription.flow);
+  const LinkHealth& link = node_.link(now, router);
+  return link.up && std::ranges::none_of(link.paths, [&](const PathHealth& path) {
+           return path.up &&
+                  can_cross({node_.show().rate, flow}, path.way(), subscription.delay - flow.intake);
+         });
 }
 
 /// A copy is spread over all the routers that want it, so that each gets a share straight from the venue.
@@ -384,14 +379,21 @@ std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& requ
   std::vector<Id> holders;
   std::ranges::copy_if(routers, std::back_inserter(holders),
                        [&](Id router) { return audience.nodes.contains(router) && is_in_reach(router); });
+  // Rows that are dealt to a slow router are lost to all the others.
+  const auto is_slow = [&](Id router) { return is_too_slow(now, router, request.subscription); };
+  const auto quick = static_cast<std::size_t>(
+      std::ranges::count_if(holders, [&](Id router) { return is_up(router) && !is_slow(router); }));
+  if (quick >= kLeastHolders) std::erase_if(holders, is_slow);
   // One router alone has nobody to outlive it. Otherwise three share the risk, and the load of carrying.
   if (holders.size() != 1 || audience.is_carried || !is_up(holders.front())) {
-    // A first replica or two hold none of a thin copy, and no other should hold more than a path carries.
-    const std::size_t wanted =
-        std::max<std::size_t>(kLeastHolders, counts_on_resends(request) ? node_.show().paths + 2 : 0);
-    for (std::size_t i = 0; i < routers.size() && holders.size() < wanted; ++i) {
+    for (std::size_t i = 0; i < routers.size() && holders.size() < kLeastHolders; ++i) {
       const Id spare = routers[(i + static_cast<std::uint32_t>(request.subscription.flow)) % routers.size()];
-      if (!audience.nodes.contains(spare) && is_in_reach(spare)) holders.push_back(spare);
+      if (audience.nodes.contains(spare) || !is_in_reach(spare)) continue;
+      if (quick > 0 && is_slow(spare)) {
+        node_.keep(now, spare, Attention::kActive);  // To see it recover.
+      } else {
+        holders.push_back(spare);
+      }
     }
   }
   if (std::ranges::any_of(holders, is_up)) return holders;
@@ -410,9 +412,6 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   // A production's only router in a hub is the first for that hub's receivers.
   order.route.first_replica = order.subscribers.size() == 1 ? subscriber->id : subscription.first_replica;
   const Peers reached = order.route.peers();
-  const bool may_be_thin =
-      reached.size() == 1 || reached.size() > std::min<std::size_t>(kLeastHolders, order.route.paths());
-  order.route.counts_on_resends = may_be_thin && counts_on_resends(request);
   std::erase_if(order.subscribers, [&](Id node) { return std::ranges::count(reached, node) == 0; });
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
   const Flow& flow = node_.show().flows.at(subscription.flow);

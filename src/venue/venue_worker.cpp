@@ -29,18 +29,6 @@ bool are_alike(const SendOrder& one, const SendOrder& other) {
          one.route.part == other.route.part;
 }
 
-/// The order's route for one frame, narrowed.
-Crossing lay_route(Route& route, const SendOrder& order, std::span<const SendOrder> all, FrameNumber frame,
-                   Supply supply, Duration time_left) {
-  route = order.route;
-  for (const SendOrder& other : all) {
-    if (other.route.counts_on_resends && other.hub == order.hub && other.subscription.covers(frame) &&
-        &other != &order)
-      route.other_firsts.push_back(other.route.first_replica);
-  }
-  return route.narrow(supply, time_left);
-}
-
 }  // namespace
 
 VenueWorker::VenueWorker(Node& node, int index, WorkerCommons& commons, const Latest<VenuePlan>& plan,
@@ -137,10 +125,8 @@ void VenueWorker::send_in_turn(MonoTime now, CapturedFrame& captured, const Send
   }
   if (!build(captured)) return;
   const MonoTime frame_due = due(order, captured.frame);
-  Route route;
-  const Duration pacing = lay_route(route, order, source_of(captured.flow).orders, captured.frame,
-                                    Supply::whole(kit_.rate), frame_due - now)
-                              .pacing;
+  Route route = order.route;
+  const Duration pacing = route.narrow(Supply::whole(kit_.rate), frame_due - now).pacing;
   const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
   Load load{transmission(captured, now + std::min(pacing, turn.end - turn.start)), {&route}};
   load.transmission.deadline = frame_due - route.quickest;
@@ -406,7 +392,8 @@ void VenueWorker::fill_orders(MonoTime now, CapturedFrame& captured, bool is_lat
     }
     if (!build(captured)) return;
     Route& route = narrowed_[&order - source.orders.data()];
-    const Crossing crossing = lay_route(route, order, source.orders, captured.frame, supply, frame_due - now);
+    route = order.route;
+    const Crossing crossing = route.narrow(supply, frame_due - now);
     const Copy own(order.hub, route, now + crossing.pacing);
     const auto sent = std::ranges::find_if(
         captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });

@@ -90,7 +90,7 @@ TEST(Bytes, TheReplicaThatSendsFirstIsDealtOnlyData) {
   EXPECT_EQ(rows & ~first_rows(shape.data_rows), 0);
 }
 
-/// Its delay only just has time for two resends.
+/// Its delay has time for two resends.
 Scene six_routers(const std::string& fault = "") {
   return {.seconds = 1.6,
           .mbps = 100,
@@ -101,52 +101,54 @@ Scene six_routers(const std::string& fault = "") {
           .events = fault.empty() ? "" : fmt::format("{{ at_s = 0.3, for_s = 1, {} }}", fault)};
 }
 
-TEST(Bytes, ACameraOnAirGoesThinWhereTheDelayHasTimeForTwoResends) {
-  for (const auto& [delay_ms, rows] : {std::pair(230, 17), std::pair(200, 24)}) {
-    Scene scene = six_routers();
-    scene.delay_ms = delay_ms;
-    Fabric fabric(scene);
-    PacketsSent sent;
-    count_packets(fabric, sent);
-    const FrameNumber zero = fabric.show->rate.frame_at(fabric.world.now());
-    fabric.finish();
-    const Shape shape(250'000, symbol_bytes(*fabric.show));
-    EXPECT_EQ(sent.at(id_of("v1/cam1")).at(zero + 40), shape.indexes(first_rows(rows)).size());
+TEST(Bytes, ACameraOnAirHasItsFullParityThoughTheDelayHasTimeForResends) {
+  Fabric fabric(six_routers());
+  PacketsSent sent;
+  count_packets(fabric, sent);
+  const FrameNumber zero = fabric.show->rate.frame_at(fabric.world.now());
+  fabric.finish();
+  const Shape shape(250'000, symbol_bytes(*fabric.show));
+  EXPECT_EQ(sent.at(id_of("v1/cam1")).at(zero + 40), shape.indexes(first_rows(24)).size());
+}
+
+/// From the drill's zero, each of those routers of hub a becomes 400 ms slow, 3 s after the one before.
+std::string slow_in_turn(std::initializer_list<int> routers) {
+  std::string events;
+  for (int at_s = 0; const int router : routers) {
+    events += fmt::format(R"({{ at_s = {}, for_s = {}, do = "delay", node = "a/r{}", extra_ms = 400 }},)",
+                          at_s, 5 - at_s, router);
+    at_s += 3;
+  }
+  return events;
+}
+
+TEST(Holders, SlowRoutersOutsideAProductionCostItNoFrame) {
+  Fabric({.mbps = 55,
+          .cameras = 1,
+          .delay_ms = 260,
+          .hubs = R"({ name = "a", routers = 5 })",
+          .production = R"(survive = "router", routers = ["a/r1", "a/r2", "a/r3"])",
+          .network = "delay_ms = 20",
+          .events = slow_in_turn({4, 5})})
+      .finish();
+}
+
+TEST(Holders, ASlowRouterThatOnlyHelpsToCarryGivesWayToAnother) {
+  for (const std::string& events : {slow_in_turn({2, 3}), slow_in_turn({3, 4}), slow_in_turn({4, 2})}) {
+    Fabric fabric(
+        {.cameras = 2,
+         .hubs = R"({ name = "a", routers = 4 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
+         .production = R"(survive = "hub", carry = "all", routers = ["a/r1", "b/r1", "c/r1"])",
+         .events = events});
+    fabric.run_to(0s);
+    EXPECT_EQ(fabric.first_alarm("a/r1", "camera_late", 5s), "") << events;
   }
 }
 
-TEST(Bytes, NoReplicaThatSendsACameraFirstHoldsAnyOfItsThinCopy) {
-  Scene scene = six_routers();
-  scene.cameras = 1;
-  Fabric fabric(scene);
-  const std::array firsts{&first_replica(*fabric.show, "one/out1"), &first_replica(*fabric.show, "one/out2")};
-  ASSERT_NE(firsts[0], firsts[1]);
-  std::map<bool, int> batches;  // By whether they go to one of those.
-  fabric.run_to(0s);
-  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
-    if (sender.name == "v1") ++batches[goes_to(*firsts[0], batch) || goes_to(*firsts[1], batch)];
-    return true;
-  });
-  fabric.finish();
-  EXPECT_GT(batches[false], 1000);
-  EXPECT_EQ(batches[true], 0);
-}
-
-TEST(Bytes, RoutersAdviseTheSameDelayWhetherOrNotCopiesAreThin) {
-  const auto advice_at = [](double delay_ms) {
-    Scene scene = six_routers();
-    scene.delay_ms = delay_ms;
-    Fabric fabric(scene);
-    fabric.finish();
-    return std::ranges::max(fabric.values("a/r", "clean_delay_seconds", {{"window", "minute"}}));
-  };
-  EXPECT_NEAR(advice_at(230), advice_at(200), 0.002);
-}
-
-class ThinCopies : public testing::TestWithParam<std::string> {};
+class SixRouters : public testing::TestWithParam<std::string> {};
 
 INSTANTIATE_TEST_SUITE_P(
-    Faults, ThinCopies,
+    Faults, SixRouters,
     testing::Values(R"(do = "cut", site = "a", paths = [1])",
                     R"(do = "jitter", site = "a", paths = [2], extra_ms = 400)",
                     R"(do = "limit", site = "v1", paths = [3], mbps = 5, queue_ms = 500)",
@@ -155,7 +157,7 @@ INSTANTIATE_TEST_SUITE_P(
                     R"(do = "kill", node = "a/r4")", R"(do = "isolate", node = "a/r5")",
                     R"(do = "corrupt", node = "a/r6", share = 0.5)"));
 
-TEST_P(ThinCopies, OneFaultCostsNoFrame) { Fabric(six_routers(GetParam())).finish(); }
+TEST_P(SixRouters, OneFaultCostsNoFrame) { Fabric(six_routers(GetParam())).finish(); }
 
 }  // namespace
 }  // namespace framelock::sim

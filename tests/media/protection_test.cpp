@@ -284,34 +284,6 @@ RC_GTEST_PROP(RowTrade, LeavesEachCopyItsOwnRows, (std::uint32_t turn)) {
   }
 }
 
-Route with_resends(int paths, int peers) {
-  Route route = route_of(paths, peers, Cover::kAnyPathOrPeer);
-  route.first_replica = Id{1};
-  route.counts_on_resends = true;
-  return route;
-}
-
-TEST(ThinCopy, TakesAsManyOtherHoldersAsPathsAndTimeForTwoResends) {
-  EXPECT_NEAR(bytes_ratio(with_resends(4, 5)), 1.43, 0.01);
-  EXPECT_NEAR(bytes_ratio(with_resends(4, 1)), 1.43, 0.01);
-  EXPECT_NEAR(bytes_ratio(with_resends(4, 3)), 2.02, 0.01);
-  EXPECT_NEAR(bytes_ratio(with_resends(2, 3)), 2.36, 0.01);
-  for (const auto& [time_left, ratio] : {std::pair(241ms, 1.43), std::pair(240ms, 2.02)}) {
-    Route route = with_resends(4, 5);
-    for (Lane& lane : route.lanes) lane.way = 30ms;
-    route.narrow(Supply::whole({}), time_left);
-    EXPECT_NEAR(bytes_ratio(route), ratio, 0.01);
-  }
-}
-
-RC_GTEST_PROP(ThinCopy, LeavesOnlyHolesToResendsAndNothingIfItsFirstReplicaFails, (std::uint32_t turn)) {
-  const Route route = with_resends(*rc::gen::element(2, 3, 4), *rc::gen::element(4, 5, 6));
-  const auto shares = allot_rows(route, kFullRate, turn);
-  RC_ASSERT(rows_without(shares, kLan, route.first_replica) >= 17U);
-  for (const Lane& lane : route.lanes)
-    RC_ASSERT(std::min(rows_without(shares, lane.path, Id{}), rows_without(shares, kLan, lane.peer)) >= 12U);
-}
-
 TEST(Protection, EveryHolderGetsSomethingEvenOfTwoWholeCopies) {
   Route route{.protection = Protection::kDuplicate, .cover = Cover::kAnyPathOrPeer};
   for (const Id peer : {Id{1}, Id{2}, Id{3}}) {
