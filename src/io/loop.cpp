@@ -43,6 +43,7 @@ void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
   thread_ = std::jthread([this, name = std::move(name), poll = std::move(poll)](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
     if (clockid_t clock{}; pthread_getcpuclockid(pthread_self(), &clock) == 0) cpu_clock_ = clock;
+    woke_ = clock_.now();
     while (!stop.stop_requested()) {
       MonoTime due;
       MonoTime now = clock_.now();
@@ -77,6 +78,7 @@ Duration Loop::cpu_time() const {
 }
 
 void Loop::wait(MonoTime now, MonoTime due) {
+  busy_time_.store(busy_time() + (now - woke_), std::memory_order_relaxed);
   std::array<epoll_event, 32> events;
   sleep_scale_.note(now.time_since_epoch(), std::chrono::steady_clock::now().time_since_epoch());
   const auto look = [&](Duration timeout) {
@@ -87,11 +89,11 @@ void Loop::wait(MonoTime now, MonoTime due) {
   if (is_drained_ && held_until_ > now)
     std::this_thread::sleep_for(sleep_scale_.timeout(std::min(held_until_, due) - now));
   int count = look(due - clock_.now());
-  const MonoTime woke = clock_.now();
-  if (woke - now >= kShortestRest) running_since_ = woke;
+  woke_ = clock_.now();
+  if (woke_ - now >= kShortestRest) running_since_ = woke_;
   for (; count > 0; count = look(0s)) {
     for (int i = 0; i < count; ++i) (*static_cast<std::function<void()>*>(events[i].data.ptr))();
-    if (clock_.now() >= woke + kTurn) break;
+    if (clock_.now() >= woke_ + kTurn) break;
   }
   is_drained_ = count <= 0;
 }

@@ -32,6 +32,8 @@ class Loop {
   void wake();
   /// The processor time that its thread has used. Any thread may call this.
   Duration cpu_time() const;
+  /// Likewise, the time for which it has not been asleep.
+  Duration busy_time() const { return busy_time_; }
 
  private:
   void wait(MonoTime now, MonoTime due);
@@ -40,6 +42,8 @@ class Loop {
   SleepScale sleep_scale_;
   MonoTime held_until_;
   MonoTime running_since_;
+  MonoTime woke_;
+  std::atomic<Duration> busy_time_{};
   bool is_drained_ = true;
   Descriptor epoll_;
   Descriptor bell_;

@@ -26,6 +26,7 @@ class ProcessHost final : public Host {
   ShowTime wall(MonoTime now) override { return platform_.wall() - (platform_.now() - now); }
   std::uint64_t random() override;
   Duration cpu_time(int thread) const override { return threads_.at(thread)->cpu_time(); }
+  Duration busy_time(int thread) const override { return threads_.at(thread)->busy_time(); }
   std::unique_ptr<Observer> make_observer(WorkerKit& kit) override;
 
  private:

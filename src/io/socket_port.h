@@ -35,6 +35,7 @@ class SocketPort final : public Port {
   /// What the kernel grants this port's sockets for receiving.
   int buffer_bytes() const;
   Duration cpu_time() const { return loop_.cpu_time(); }
+  Duration busy_time() const { return loop_.busy_time(); }
   void report(Status& status) const;
 
  private:

@@ -19,6 +19,11 @@ constexpr Duration kLeastGain = 5ms;
 /// An output that is shed is gone for about this long. Until the overload has cost as much, it is cheaper to
 /// hope that it ends.
 constexpr Duration kPriceOfAnOutput = 2s;
+/// Once one has gone, the overload is no passing trouble. But the next goes only if pictures are still lost,
+/// or a worker finds no rest.
+constexpr Duration kPriceOfAnother = 100ms;
+/// Less than this share of one output's pictures never adds up to either price.
+constexpr double kBearableLoss = 0.1;
 /// Nor is one shed for trouble that is shorter than this, whatever that costs.
 constexpr Duration kBriefOverload = 500ms;
 
@@ -27,10 +32,13 @@ constexpr Duration kStep = 500ms;
 constexpr Duration kSlowStep = 2s;
 /// An overload this soon after a step is that step's doing.
 constexpr Duration kRelapse = 3s;
-/// An output that comes back only to go again is worse than one that stays away.
-constexpr Duration kPatienceForOutputs = 16s;
+/// No flow on air waits longer for a try, which may cost every output a few repeats.
+constexpr Duration kLongestAirPatience = 8s;
+constexpr Duration kAirPatienceWhenFull = 16s;
+/// Once a try has failed, so many of the next are slow steps.
+constexpr std::size_t kCarefulTries = 2;
 constexpr Duration kLongestPatience = 64s;
-/// After so many times its patience it tries one more flow, even if that does not seem to fit.
+/// After so many times its patience it tries one more idle flow, even if that does not seem to fit.
 constexpr int kPatiencesToDoubt = 30;
 /// Of a load that was too much, this share is taken back without waiting.
 constexpr double kSafeShare = 0.8;
@@ -41,6 +49,10 @@ constexpr double kMostBusy = 0.9;
 constexpr double kMostBehind = 0.25;
 /// A machine that does its work this many times quicker is rid of what ailed it.
 constexpr double kMuchQuicker = 3;
+/// Chance alone can triple a smaller share of a worker's time.
+constexpr double kLeastBusy = 0.05;
+/// The time of a worker that is less busy says nothing of what more would fit.
+constexpr double kHalfBusy = 0.5;
 /// Each take adds a camera for a moment, which must not push another out.
 constexpr double kLeeway = 1.1;
 
@@ -54,13 +66,18 @@ void Admission::update(MonoTime now, const Scene& scene) {
   if (limit_ > kFirstIdle && load_before(*limit_) > kLeeway * budget_)
     limit_ = std::clamp(limit_for(budget_), kFirstIdle, *limit_);
 
-  if (is_overloaded && load_sent() > 0) {
+  has_lost_partner_ |= std::exchange(partners_, scene.partners) > scene.partners;
+  std::erase_if(tries_, [&](const Try& each) { return now - each.at >= kRelapse; });
+
+  const bool is_in_trouble = is_overloaded && load_sent() > 0;
+  const bool has_measure = now - measured_.at >= std::max(kStep, scene.reaction);
+  if (is_in_trouble) {
     on_overload(now, scene);
-  } else if (limit_) {
-    if (now - measured_.at < std::max(kStep, scene.reaction)) return;
-    step_up(now, scene);
+  } else if (limit_ && has_measure) {
+    on_calm(now, scene);
   }
-  measured_ = {now, scene.workers};
+  if (is_in_trouble || !limit_ || has_measure) measured_ = {now, scene.workers};
+  if (limits_air()) take_back_air(now, scene);
 }
 
 void Admission::begin_overload(MonoTime now, const Scene& scene) {
@@ -76,8 +93,10 @@ void Admission::begin_overload(MonoTime now, const Scene& scene) {
 
 void Admission::on_overload(MonoTime now, const Scene& scene) {
   if (now - last_overloaded_ > kLull) begin_overload(now, scene);
-  last_overloaded_ = now;
-  busy_in_overload_ = before_overload_.share_of(&WorkerLoad::cpu_time, now, scene);
+  const Duration borne = scaled(now - std::exchange(last_overloaded_, now), kBearableLoss);
+  air_lost_before_ = std::min(air_lost_before_ + borne, scene.air_lost);
+  is_full_ = true;
+  cpu_in_overload_ = before_overload_.share_of(&WorkerLoad::cpu_time, now, scene);
   const Duration lag = std::ranges::max(scene.workers, {}, &WorkerLoad::lag).lag;
   if (now < cut_is_felt_) {
     lag_to_beat_ = std::max(lag_to_beat_, lag - kLeastGain);
@@ -101,49 +120,92 @@ bool Admission::cut(MonoTime now, const Scene& scene, Duration lag) {
   const auto is_idle_and_sent = [](const FlowClaim& claim) {
     return claim.is_sent && claim.rank >= kFirstIdle;
   };
-  const bool has_added_output = now - last_raised_ < kRelapse && limit_before_raise_ < kFirstIdle;
-  const bool has_shed_output = limit_ && limit_ < kFirstIdle;
-  Rank limit;
-  if (std::ranges::any_of(claims_, is_idle_and_sent)) {
-    limit =
-        std::max(limit_for(sent * (1 - kLeastCut - to_seconds(lag) / to_seconds(kDrainTime))), kFirstIdle);
-  } else if (has_added_output) {
-    limit = std::exchange(limit_before_raise_, kBeyondAll);
-  } else if (now - began_ >= kBriefOverload &&
-             (has_shed_output || scene.air_lost - air_lost_before_ >= kPriceOfAnOutput)) {
-    limit = limit_for(sent * (1 - kLeastCut));
-    patience_ = std::max(patience_, kPatienceForOutputs);
-  } else {
-    return false;
-  }
-  limit_ = std::min(limit, limit_.value_or(limit));
+  const double kept = 1 - kLeastCut - to_seconds(lag) / to_seconds(kDrainTime);
+  const std::optional<Rank> limit = std::ranges::any_of(claims_, is_idle_and_sent)
+                                        ? std::max(limit_for(sent * kept), kFirstIdle)
+                                        : limit_on_air(now, scene);
+  if (!limit) return false;
+  limit_ = std::min(*limit, limit_.value_or(*limit));
   budget_ = load_before(*limit_);
   too_much_ = sent;
+  // With nothing left to shed, it is this very load that takes all of a worker's time.
+  busiest_ = budget_ < sent ? 0 : 1;
+  if (!limits_air()) return true;
+
+  if (air_was_tried_ > air_was_cut_) {
+    const bool has_relapsed = now - air_was_tried_ < kLongestAirPatience;
+    air_patience_ = has_relapsed ? std::min(4 * air_patience_, kLongestAirPatience) : kFirstPatience;
+  }
+  air_was_cut_ = now;
+  flows_tried_ = 0;
+  has_lost_partner_ = false;
   return true;
 }
 
-void Admission::step_up(MonoTime now, const Scene& scene) {
-  const double busy = measured_.share_of(&WorkerLoad::cpu_time, now, scene);
-  const bool was_covered_for = shed().empty() && !claims_.empty() && claims_.back().rank >= limit_;
-  const bool is_much_quicker = kMuchQuicker * busy * too_much_ < busy_in_overload_ * load_sent();
-  if (was_covered_for || is_much_quicker) return limit_.reset();
-  if (measured_.share_of(&WorkerLoad::time_behind, now, scene) > kMostBehind &&
-      now - std::max(last_overloaded_, last_raised_) < kPatiencesToDoubt * patience_)
-    return;
-
-  budget_ = std::max(budget_, next_budget(now, busy));
-  if (const Rank limit = limit_for(budget_); limit > limit_) {
-    limit_before_raise_ = std::exchange(*limit_, limit);
-    last_raised_ = now;
+/// A try that proves too much is undone at once. Anything more has a price.
+std::optional<Rank> Admission::limit_on_air(MonoTime now, const Scene& scene) {
+  if (!tries_.empty()) {
+    const Rank before = tries_.back().limit_before;
+    tries_.pop_back();
+    return before;
   }
+  const bool has_no_rest = before_overload_.share_of(&WorkerLoad::busy_time, now, scene) > kMostBusy;
+  const Duration price = !limits_air() ? kPriceOfAnOutput : has_no_rest ? 0ns : kPriceOfAnother;
+  if (now - began_ < kBriefOverload || scene.air_lost - air_lost_before_ < price) return std::nullopt;
+  return limit_for(load_sent() * (1 - kLeastCut));
+}
+
+void Admission::on_calm(MonoTime now, const Scene& scene) {
+  const double busy = measured_.share_of(&WorkerLoad::busy_time, now, scene);
+  const bool was_covered_for = shed().empty() && !claims_.empty() && claims_.back().rank >= limit_;
+  if (was_covered_for || kMuchQuicker * std::max(busy, kLeastBusy) < busiest_) return raise(now, std::nullopt);
+  // The first measure has the work of catching up in it.
+  if (measured_.at > last_overloaded_) busiest_ = std::max(busiest_, busy);
+
+  const bool is_behind = measured_.share_of(&WorkerLoad::time_behind, now, scene) > kMostBehind;
+  if (limits_air()) {
+    is_full_ = is_behind || (busy > kHalfBusy && busy * load_before(limit_with(1)) > kMostBusy * load_sent());
+  } else if (!is_behind || now - std::max(last_overloaded_, last_raised_) >= kPatiencesToDoubt * patience_) {
+    take_back_idle(now, busy);
+  }
+}
+
+/// Only a try can show that there is room. The first are of one flow, and cost little if there is none.
+void Admission::take_back_air(MonoTime now, const Scene& scene) {
+  // A load that is only just too much takes long to show.
+  const bool is_near_the_edge = is_full_ || (air_patience_ > kFirstPatience && flows_tried_ <= kCarefulTries);
+  const bool is_due = now - air_was_cut_ >= (is_full_ ? kAirPatienceWhenFull : air_patience_) &&
+                      now - air_was_tried_ >= (is_near_the_edge ? kSlowStep : kStep) + scene.reaction;
+  const bool is_needed = has_lost_partner_ && !is_full_;
+  if (!is_due && !is_needed) return;
+  const std::size_t flows = std::max<std::size_t>(flows_tried_ / 2, 1);
+  flows_tried_ += flows;
+  raise(now, is_needed ? kFirstIdle : limit_with(flows));
+  measured_ = {now, scene.workers};
+  budget_ = load_before(*limit_);
+}
+
+void Admission::take_back_idle(MonoTime now, double busy) {
+  budget_ = std::max(budget_, next_budget(now, busy));
+  if (const Rank limit = limit_for(budget_); limit > limit_) raise(now, limit);
   if (limit_ == kBeyondAll && now - last_overloaded_ >= patience_) limit_.reset();
+}
+
+void Admission::raise(MonoTime now, std::optional<Rank> limit) {
+  if (limits_air()) {
+    // A worker that was behind already cannot show that this is too much. Only lost pictures can.
+    if (last_overloaded_ < now) tries_.push_back({now, *limit_});
+    air_was_tried_ = now;
+  }
+  if (limit) last_raised_ = now;
+  limit_ = limit;
 }
 
 double Admission::next_budget(MonoTime now, double busy) {
   const double sent = load_sent();
   const double fits = sent * kMostBusy / std::max(busy, 0.01);
-  // A worker that was busy all the time has a core to itself, so its time says truly what fits.
-  const bool can_trust_measure = busy_in_overload_ > kMostBusy && !has_relapsed_;
+  // A worker that ran all the time has a core to itself, so its time says truly what fits.
+  const bool can_trust_measure = cpu_in_overload_ > kMostBusy && !has_relapsed_;
   const double safe =
       std::min({can_trust_measure ? fits : kSafeShare * too_much_, sent * (1 + kMostGrowth), fits});
   const auto next = std::ranges::lower_bound(claims_, *limit_, {}, &FlowClaim::rank);
@@ -163,6 +225,15 @@ double Admission::Measure::share_of(Duration WorkerLoad::*time, MonoTime now, co
   for (std::size_t worker = 0; worker < workers.size(); ++worker)
     most = std::max(most, scene.workers.at(worker).*time - workers[worker].*time);
   return std::min(to_seconds(most) / to_seconds(std::max<Duration>(now - at, 1ms)), 1.0);
+}
+
+bool Admission::limits_air() const { return limit_ && limit_ < kFirstIdle; }
+
+Rank Admission::limit_with(std::size_t flows) const {
+  auto next = std::ranges::lower_bound(claims_, *limit_, {}, &FlowClaim::rank);
+  for (; flows > 0 && next != claims_.end(); --flows)
+    next = std::ranges::upper_bound(claims_, next->rank, {}, &FlowClaim::rank);
+  return next == claims_.end() ? kFirstIdle : std::min(next->rank, kFirstIdle);
 }
 
 double Admission::load_sent() const {

@@ -17,6 +17,7 @@ struct WorkerLoad {
   // Since it started.
   Duration time_behind{};
   Duration cpu_time{};
+  Duration busy_time{};  ///< As in Host.
 };
 
 /// A flow that is wanted.
@@ -31,12 +32,15 @@ class Admission {
  public:
   struct Scene {
     std::vector<WorkerLoad> workers;
-    /// How long the frames on air would have played that it has lost since it started, less those shed.
+    /// How long the frames on air would have played that its load has cost since it started, less those
+    /// shed.
     Duration air_lost{};
     /// From a decision until the workers feel it.
     Duration reaction{};
     /// Called only in times of trouble.
     std::function<std::vector<FlowClaim>()> claims;
+    /// How many nodes are at work that could stand in for this one: its twin, or its outputs' other replicas.
+    int partners = 0;
   };
 
   /// Call it about ten times a second, or more.
@@ -59,12 +63,25 @@ class Admission {
     double share_of(Duration WorkerLoad::*time, MonoTime now, const Scene& scene) const;
   };
 
+  /// A step that has put flows back on air.
+  struct Try {
+    MonoTime at;
+    Rank limit_before;
+  };
+
   void begin_overload(MonoTime now, const Scene& scene);
   void on_overload(MonoTime now, const Scene& scene);
   bool cut(MonoTime now, const Scene& scene, Duration lag);
-  void step_up(MonoTime now, const Scene& scene);
+  std::optional<Rank> limit_on_air(MonoTime now, const Scene& scene);
+  void on_calm(MonoTime now, const Scene& scene);
+  void take_back_air(MonoTime now, const Scene& scene);
+  void take_back_idle(MonoTime now, double busy);
   double next_budget(MonoTime now, double busy);
+  void raise(MonoTime now, std::optional<Rank> limit);
 
+  bool limits_air() const;
+  /// The limit that lets so many more flows on air.
+  Rank limit_with(std::size_t flows) const;
   double load_sent() const;
   double load_before(Rank limit) const;
   /// The first rank that does not fit. The very first always does.
@@ -82,16 +99,29 @@ class Admission {
   Duration air_lost_before_{};
   double too_much_ = 0;  ///< The least load that it was seen not to carry.
   Measure before_overload_;
-  double busy_in_overload_ = 0;  ///< Of its busiest worker.
-  bool has_relapsed_ = false;    ///< It came of a step too far.
+  double cpu_in_overload_ = 0;  ///< The share of a core that its busiest worker had.
+  bool has_relapsed_ = false;   ///< It came of a step too far.
   MonoTime cut_is_felt_;
   MonoTime next_cut_;
   Duration lag_to_beat_{};  ///< A lag that has fallen below this is draining.
 
+  // Since the last cut.
+  double busiest_ = 0;    ///< The greatest share of its time for which a worker has been busy.
+  bool is_full_ = false;  ///< The last measure showed no room for another flow on air.
+
+  // For idle flows.
   Duration patience_ = kFirstPatience;  ///< The calm before it tries a load near one that was too much.
   double growth_ = 0;                   ///< Of the next such try.
   MonoTime last_raised_ = kLongAgo;
-  Rank limit_before_raise_;
+
+  // For flows on air.
+  MonoTime air_was_cut_ = kLongAgo;
+  MonoTime air_was_tried_ = kLongAgo;
+  Duration air_patience_ = kFirstPatience;  ///< How long that cut stands with no proof that it is needed.
+  std::vector<Try> tries_;                  ///< Those that may yet prove too much, the oldest first.
+  std::size_t flows_tried_ = 0;             ///< Since that cut.
+  int partners_ = 0;
+  bool has_lost_partner_ = false;  ///< Likewise.
 };
 
 /// Whether a flow must go for the sake of the routers that share it, given each one's limit. Parity covers

@@ -56,7 +56,8 @@ void MediaWorker::note_lag(MonoTime now, Duration lag) {
 }
 
 WorkerLoad MediaWorker::load(MonoTime now) const {
-  return {is_overloaded(now), last_lag_, time_behind_, kit_.host.cpu_time(kit_.index + 1)};
+  return {is_overloaded(now), last_lag_, time_behind_, kit_.host.cpu_time(kit_.index + 1),
+          kit_.host.busy_time(kit_.index + 1)};
 }
 
 double pooled_mbps(const Show& show, double mbps) {

@@ -26,7 +26,10 @@ class RouterLoad {
   void report(Status& status) const;
 
  private:
-  std::vector<FlowClaim> claims(FrameNumber present, const CutLists& cut_lists) const;
+  void count_losses(MonoTime now, const CutLists& cut_lists);
+  bool may_not_arrive(MonoTime now, Id source, Duration delay) const;
+  int partners(MonoTime now, const CutLists& cut_lists) const;
+  std::vector<FlowClaim> claims(MonoTime now, const CutLists& cut_lists) const;
   bool is_listed(std::vector<std::pair<Id, Id>> SourceStatus::*list, Id flow) const;
   bool has_signal(Id flow) const;
   FrameNumber frame_at(MonoTime now) const { return node_.show().rate.frame_at(node_.timebase().show(now)); }
@@ -36,6 +39,9 @@ class RouterLoad {
   Admission admission_;
   std::map<Id, Id> shed_outputs_;  ///< Of those that it makes, each with the camera that it lacks.
   MonoTime next_ranking_ = MonoTime::min();
+  std::vector<SendOutcome> losses_;       ///< Since the last update.
+  std::map<Id, MonoTime> excused_until_;  ///< By output: its losses have another cause than load.
+  MonoTime last_overloaded_ = MonoTime::min();
   Duration air_lost_{};
   Duration round_trip_{};  ///< To the farthest venue that it has on air.
 };

@@ -116,7 +116,7 @@ void Machine::Thread::pay_for(const Batch& batch) {
   busy_until = std::max(busy_until, machine.now());
   batch.for_each_packet([&](Bytes /*packet*/) {
     busy_until += machine.packet_cost;
-    cpu_time += machine.packet_cost;
+    time_waited += machine.packet_cost;
   });
 }
 

@@ -73,13 +73,15 @@ class Machine final : public Host {
   std::set<Id> free_cameras;  ///< It makes no test signal for these, since they send RTP.
   /// Set it before the node starts, for work to take its time on those cores. Without one it is only counted.
   std::shared_ptr<Processor> processor;
-  /// What a fault adds to each packet that a worker sends or reads. This always takes its time.
+  /// What a fault adds to each packet that a worker sends or reads. This always takes its time, and
+  /// as in a live drill it is a wait, which is no processor time.
   Duration packet_cost{};
 
   Port& port(int thread) override { return threads_.at(thread); }
   ShowTime wall(MonoTime now) override { return clock_.wall(now); }
   std::uint64_t random() override { return Chance::bits_at(seed_, drawn_++); }
   Duration cpu_time(int thread) const override { return threads_.at(thread).cpu_time; }
+  Duration busy_time(int thread) const override { return cpu_time(thread) + threads_.at(thread).time_waited; }
   std::unique_ptr<Observer> make_observer(WorkerKit& kit) override;
 
  private:
@@ -116,6 +118,7 @@ class Machine final : public Host {
     int index;
     WorkCosts costs;
     Duration cpu_time{};
+    Duration time_waited{};  ///< For `packet_cost`.
     MonoTime due = kNever;
     MonoTime busy_until;  ///< With the work that it has done.
     Stage stage = Stage::kAsleep;

@@ -74,8 +74,11 @@ void SubscriptionTable::note_load(MonoTime now, std::vector<WorkerLoad> workers,
     return claim.is_sent && claim.rank.priority != Priority::kOnAir;
   };
   if (lost > 0 && std::ranges::none_of(claims(), is_idle_and_sent)) air_lost_ += lost * period;
+  const bool has_twin =
+      node_.show().twin_of(node_.self().id) && !twin_.standing(now, node_.timebase()).is_ailing;
   // Frames that a worker has been given stay with it until they are too late.
-  admission_.update(now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims(); }});
+  admission_.update(
+      now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims(); }, has_twin ? 1 : 0});
 }
 
 std::vector<FlowClaim> SubscriptionTable::claims() const {

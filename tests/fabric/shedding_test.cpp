@@ -127,5 +127,42 @@ TEST(Routers, OutputsThatAreNotShedLoseNoFrame) {
   expect_all_to_come_back(fabric);
 }
 
+TEST(Routers, ThatLagALittleShedNoOutputForAVenuesTrouble) {
+  for (const auto* trouble :
+       {R"(do = "cut")", R"(do = "delay", extra_ms = 400)", R"(do = "loss", loss = 0.6)"}) {
+    Scene scene{.mbps = 5,
+                .delay_ms = 250,
+                .production = R"(survive = "router", slack_ms = 80)",
+                .events = fmt::format(R"({{ at_s = 1, for_s = 3, site = "v2", {} }})", trouble),
+                .more_productions =
+                    R"({ name = "more", venues = ["v2"], outputs = 2, delay_ms = 250, slack_ms = 80 })"};
+    for (int stop = 0; stop < 120; ++stop)
+      scene.events +=
+          fmt::format(R"(, {{ at_s = {}, for_s = 0.02, do = "pause", node = ["a/r1", "a/r2"] }})", 0.038 * stop);
+    Fabric fabric(scene);
+    fabric.run_to(0s);
+    EXPECT_EQ(fabric.first_alarm("a", "output_shed", 5s), "") << trouble;
+  }
+}
+
+TEST(Recovered, ARouterStandsInForTheOtherReplica) {
+  Fabric fabric({.seconds = 8,
+                 .hubs = R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
+                 .production = R"(survive = "hub")",
+                 .events = R"({ at_s = 0, for_s = 4, do = "slow_threads", node = "a/r1", extra_us = 150 },
+                              { at_s = 6, do = "kill", node = "b/r1" })"});
+  ASSERT_NE(fabric.first_alarm("a/r1", "output_shed", 5900ms), "");
+  EXPECT_THAT(repeats_in(fabric, 2s), testing::IsEmpty());
+}
+
+TEST(Recovered, AGatewayStandsInForItsTwin) {
+  Fabric fabric({.seconds = 8,
+                 .events = R"({ at_s = 0, for_s = 4, do = "slow_threads", node = "v1/g1", extra_us = 1500 },
+                              { at_s = 6, do = "kill", node = "v1/g2" })",
+                 .gateways = 2});
+  ASSERT_THAT(fabric.first_alarm("v1/g1", "overloaded", 5900ms), HasSubstr("on air"));
+  EXPECT_THAT(repeats_in(fabric, 2s), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace framelock::sim

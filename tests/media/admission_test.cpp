@@ -22,14 +22,17 @@ class Admitting : public testing::Test {
   void run_for(Duration span, double capacity) {
     constexpr Duration kTick = 50ms;
     for (const MonoTime end = now + span; now < end; now += kTick) {
-      const double share = sent() / capacity;
+      double load = 0;
+      for (const FlowClaim& claim : claims) load += claim.is_sent ? claim.load : 0;
+      const double share = load / capacity;
       worker.lag = std::clamp<Duration>(worker.lag + scaled(kTick, share - 1), 0ms, 150ms);
       behind_for = worker.lag > 3ms ? behind_for + kTick : 0ms;
-      worker.is_overloaded = behind_for > 120ms;
+      worker.is_overloaded = behind_for > 120ms || keeps_stopping;
       worker.time_behind += behind_for > 0ms ? kTick : 0ms;
       worker.cpu_time += scaled(kTick, own_share_of_core * (worker.lag > 0ms ? 1 : share));
+      worker.busy_time += scaled(kTick, worker.lag > 0ms ? 1 : own_share_of_core * share);
       if (loses_air && worker.lag > 80ms) air_lost += 8 * kTick;
-      admission.update(now, {{worker}, air_lost, 100ms, [this] { return claims; }});
+      admission.update(now, {{worker}, air_lost, 100ms, [this] { return claims; }, partners});
       const int before = sent();
       for (FlowClaim& claim : claims)
         claim.is_sent = is_covered_for || !admission.limit() || claim.rank < admission.limit();
@@ -47,6 +50,8 @@ class Admitting : public testing::Test {
   double own_share_of_core = 1;
   bool loses_air = true;
   bool is_covered_for = false;
+  bool keeps_stopping = false;
+  int partners = 1;
   int cuts = 0;
   int fewest = 24;
 };
@@ -65,10 +70,64 @@ TEST_F(Admitting, PreviewsGoBeforeAnyOutput) {
 }
 
 TEST_F(Admitting, TheFewestOutputsGoThatWillDo) {
-  run_for(2min, 6.8);
-  EXPECT_EQ(fewest, 6);
+  run_for(15s, 6.8);
   EXPECT_EQ(sent(), 6);
   EXPECT_EQ(cuts, 2);
+  // The seventh is tried every 16 s, at no cost to the six.
+  const Duration lost = air_lost;
+  run_for(105s, 6.8);
+  EXPECT_EQ(fewest, 6);
+  EXPECT_LE(cuts, 2 + 7);
+  EXPECT_EQ(air_lost, lost);
+}
+
+TEST_F(Admitting, OutputsComeBackSoonToAWorkerThatOnlyWaitedForACore) {
+  own_share_of_core = 0.05;
+  run_for(3s, 5.5);
+  ASSERT_LT(fewest, 8);
+  run_for(3s, 100);
+  EXPECT_GE(sent(), 8);
+}
+
+TEST_F(Admitting, LargeOutputsComeBackBehindASmallOne) {
+  claims.front().load = 0.001;
+  run_for(1min, 0.5);
+  ASSERT_EQ(fewest, 1);
+  run_for(15s, 100);
+  EXPECT_GE(sent(), 8);
+}
+
+TEST_F(Admitting, AllOutputsComeBackAtOnceWhenAPartnerIsLost) {
+  own_share_of_core = 0.05;
+  run_for(1min, 5.5);
+  run_for(500ms, 100);
+  ASSERT_EQ(sent(), 5);
+  partners = 0;
+  run_for(50ms, 100);
+  EXPECT_EQ(sent(), 8);
+}
+
+TEST_F(Admitting, AWorkerThatIsSeenToBeFullTakesNoMoreWhenAPartnerIsLost) {
+  run_for(10s, 6.5);
+  partners = 0;
+  cuts = 0;
+  run_for(5s, 6.5);
+  EXPECT_EQ(sent(), 6);
+  EXPECT_EQ(cuts, 0);
+}
+
+TEST_F(Admitting, RareRepeatsNeverAddUpToThePriceOfAnOutput) {
+  keeps_stopping = true;
+  for (int second = 0; second < 300; ++second, air_lost += 20ms) run_for(1s, 100);
+  EXPECT_EQ(fewest, 8);
+}
+
+TEST_F(Admitting, ALagThatCostsNoPictureNeitherShedsMoreOutputsNorKeepsThemShed) {
+  run_for(5s, 6.5);
+  keeps_stopping = true;
+  run_for(20s, 100);
+  EXPECT_EQ(fewest, 6);
+  EXPECT_EQ(sent(), 8);
 }
 
 TEST_F(Admitting, ALagThatOnlyWandersIsNotTakenToBeDraining) {
