@@ -158,7 +158,8 @@ std::optional<Rank> Admission::limit_on_air(MonoTime now, const Scene& scene) {
 void Admission::on_calm(MonoTime now, const Scene& scene) {
   const double busy = measured_.share_of(&WorkerLoad::busy_time, now, scene);
   const bool was_covered_for = shed().empty() && !claims_.empty() && claims_.back().rank >= limit_;
-  if (was_covered_for || kMuchQuicker * std::max(busy, kLeastBusy) < busiest_) return raise(now, std::nullopt);
+  if (was_covered_for || kMuchQuicker * std::max(busy, kLeastBusy) < busiest_)
+    return raise(now, std::nullopt);
   // The first measure has the work of catching up in it.
   if (measured_.at > last_overloaded_) busiest_ = std::max(busiest_, busy);
 

@@ -68,9 +68,9 @@ void RouterLoad::update(MonoTime now, std::vector<WorkerLoad> workers, const Cut
   if (std::ranges::any_of(workers, &WorkerLoad::is_overloaded)) last_overloaded_ = now;
   if (now < last_overloaded_ + kExcuseLasts) count_losses(now, cut_lists);
   losses_.clear();
-  admission_.update(now, {std::move(workers), air_lost_, round_trip_ + node_.show().rate.period(),
-                          [&] { return claims(now, cut_lists); },
-                          admission_.limit() ? partners(now, cut_lists) : 0});
+  admission_.update(
+      now, {std::move(workers), air_lost_, round_trip_ + node_.show().rate.period(),
+            [&] { return claims(now, cut_lists); }, admission_.limit() ? partners(now, cut_lists) : 0});
   subscriber_.set_limit(now, admission_.limit());
 }
 

@@ -137,8 +137,8 @@ TEST(Routers, ThatLagALittleShedNoOutputForAVenuesTrouble) {
                 .more_productions =
                     R"({ name = "more", venues = ["v2"], outputs = 2, delay_ms = 250, slack_ms = 80 })"};
     for (int stop = 0; stop < 120; ++stop)
-      scene.events +=
-          fmt::format(R"(, {{ at_s = {}, for_s = 0.02, do = "pause", node = ["a/r1", "a/r2"] }})", 0.038 * stop);
+      scene.events += fmt::format(R"(, {{ at_s = {}, for_s = 0.02, do = "pause", node = ["a/r1", "a/r2"] }})",
+                                  0.038 * stop);
     Fabric fabric(scene);
     fabric.run_to(0s);
     EXPECT_EQ(fabric.first_alarm("a", "output_shed", 5s), "") << trouble;
@@ -146,10 +146,11 @@ TEST(Routers, ThatLagALittleShedNoOutputForAVenuesTrouble) {
 }
 
 TEST(Recovered, ARouterStandsInForTheOtherReplica) {
-  Fabric fabric({.seconds = 8,
-                 .hubs = R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
-                 .production = R"(survive = "hub")",
-                 .events = R"({ at_s = 0, for_s = 4, do = "slow_threads", node = "a/r1", extra_us = 150 },
+  Fabric fabric(
+      {.seconds = 8,
+       .hubs = R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
+       .production = R"(survive = "hub")",
+       .events = R"({ at_s = 0, for_s = 4, do = "slow_threads", node = "a/r1", extra_us = 150 },
                               { at_s = 6, do = "kill", node = "b/r1" })"});
   ASSERT_NE(fabric.first_alarm("a/r1", "output_shed", 5900ms), "");
   EXPECT_THAT(repeats_in(fabric, 2s), testing::IsEmpty());
