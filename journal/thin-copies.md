@@ -1,5 +1,7 @@
 # Fewer bytes at no more risk
 
+Thin copies were [taken out again](bug-thin-copies-lose-frames.md), with `code_risk --resends`. b50d400b has both.
+
 ## Problem
 Venues send 2.21 times the bytes that Kestrel needs. The aims were 2.0 there, 1.6 in a hub of six routers with time for two resends, and in the end 1.6 on any four paths and 2.4 on two.
 An earlier saving was [paid for with protection](bug-thin-parity.md), so each had to come at no more risk by `code_risk`, in long runs of loss too.

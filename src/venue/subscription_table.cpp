@@ -359,16 +359,6 @@ std::vector<Id> SubscriptionTable::subscribers_of(const NodeConfig& subscriber,
   return routers_at(node_.show(), *production, subscriber.site);
 }
 
-/// Whether it answers probes, but by no path that could bring it those frames in time.
-bool SubscriptionTable::is_too_slow(MonoTime now, Id router, const Subscription& subscription) const {
-  const Flow& flow = node_.show().flows.at(subscription.flow);
-  const LinkHealth& link = node_.link(now, router);
-  return link.up && std::ranges::none_of(link.paths, [&](const PathHealth& path) {
-           return path.up &&
-                  can_cross({node_.show().rate, flow}, path.way(), subscription.delay - flow.intake);
-         });
-}
-
 /// A copy is spread over all the routers that want it, so that each gets a share straight from the venue.
 std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& request,
                                                const Audience& audience) {
@@ -382,21 +372,11 @@ std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& requ
   std::vector<Id> holders;
   std::ranges::copy_if(routers, std::back_inserter(holders),
                        [&](Id router) { return audience.nodes.contains(router) && is_in_reach(router); });
-  // Rows that are dealt to a slow router are lost to all the others.
-  const auto is_slow = [&](Id router) { return is_too_slow(now, router, request.subscription); };
-  const auto quick = static_cast<std::size_t>(
-      std::ranges::count_if(holders, [&](Id router) { return is_up(router) && !is_slow(router); }));
-  if (quick >= kLeastHolders) std::erase_if(holders, is_slow);
   // One router alone has nobody to outlive it. Otherwise three share the risk, and the load of carrying.
   if (holders.size() != 1 || audience.is_carried || !is_up(holders.front())) {
     for (std::size_t i = 0; i < routers.size() && holders.size() < kLeastHolders; ++i) {
       const Id spare = routers[(i + static_cast<std::uint32_t>(request.subscription.flow)) % routers.size()];
-      if (audience.nodes.contains(spare) || !is_in_reach(spare)) continue;
-      if (quick > 0 && is_slow(spare)) {
-        node_.keep(now, spare, Attention::kActive);  // To see it recover.
-      } else {
-        holders.push_back(spare);
-      }
+      if (!audience.nodes.contains(spare) && is_in_reach(spare)) holders.push_back(spare);
     }
   }
   if (std::ranges::any_of(holders, is_up)) return holders;

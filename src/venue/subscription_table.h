@@ -94,7 +94,6 @@ class SubscriptionTable {
                   const std::vector<Id>& peers);
   bool must_cover_two_paths(MonoTime now, Id site, const Route& route, Duration time_left) const;
   std::vector<Id> subscribers_of(const NodeConfig& subscriber, const Subscription& subscription) const;
-  bool is_too_slow(MonoTime now, Id router, const Subscription& subscription) const;
   std::vector<Id> holders_for(MonoTime now, const Request& request, const Audience& audience);
   SendOrder order_for(MonoTime now, const Request& request, const Audience& audience);
 

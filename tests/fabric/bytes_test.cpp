@@ -111,17 +111,6 @@ TEST(Bytes, ACameraOnAirHasItsFullParityThoughTheDelayHasTimeForResends) {
   EXPECT_EQ(sent.at(id_of("v1/cam1")).at(zero + 40), shape.indexes(first_rows(24)).size());
 }
 
-/// From the drill's zero, each of those routers of hub a becomes 400 ms slow, 3 s after the one before.
-std::string slow_in_turn(std::initializer_list<int> routers) {
-  std::string events;
-  for (int at_s = 0; const int router : routers) {
-    events += fmt::format(R"({{ at_s = {}, for_s = {}, do = "delay", node = "a/r{}", extra_ms = 400 }},)",
-                          at_s, 5 - at_s, router);
-    at_s += 3;
-  }
-  return events;
-}
-
 TEST(Holders, SlowRoutersOutsideAProductionCostItNoFrame) {
   Fabric({.mbps = 55,
           .cameras = 1,
@@ -129,20 +118,9 @@ TEST(Holders, SlowRoutersOutsideAProductionCostItNoFrame) {
           .hubs = R"({ name = "a", routers = 5 })",
           .production = R"(survive = "router", routers = ["a/r1", "a/r2", "a/r3"])",
           .network = "delay_ms = 20",
-          .events = slow_in_turn({4, 5})})
+          .events = R"({ at_s = 0, for_s = 5, do = "delay", node = "a/r4", extra_ms = 400 },
+                       { at_s = 3, for_s = 2, do = "delay", node = "a/r5", extra_ms = 400 })"})
       .finish();
-}
-
-TEST(Holders, ASlowRouterThatOnlyHelpsToCarryGivesWayToAnother) {
-  for (const std::string& events : {slow_in_turn({2, 3}), slow_in_turn({3, 4}), slow_in_turn({4, 2})}) {
-    Fabric fabric(
-        {.cameras = 2,
-         .hubs = R"({ name = "a", routers = 4 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
-         .production = R"(survive = "hub", carry = "all", routers = ["a/r1", "b/r1", "c/r1"])",
-         .events = events});
-    fabric.run_to(0s);
-    EXPECT_EQ(fabric.first_alarm("a/r1", "camera_late", 5s), "") << events;
-  }
 }
 
 class SixRouters : public testing::TestWithParam<std::string> {};

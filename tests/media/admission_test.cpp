@@ -29,7 +29,8 @@ class Admitting : public testing::Test {
       behind_for = worker.lag > 3ms ? behind_for + kTick : 0ms;
       worker.is_overloaded = behind_for > 120ms || keeps_stopping;
       worker.time_behind += behind_for > 0ms ? kTick : 0ms;
-      worker.cpu_time += scaled(kTick, own_share_of_core * (worker.lag > 0ms ? 1 : share));
+      worker.cpu_time += scaled(
+          kTick, only_waits ? 0.01 + 0.001 * load : own_share_of_core * (worker.lag > 0ms ? 1 : share));
       worker.busy_time += scaled(kTick, worker.lag > 0ms ? 1 : own_share_of_core * share);
       if (loses_air && worker.lag > 80ms) air_lost += 8 * kTick;
       admission.update(now, {{worker}, air_lost, 100ms, [this] { return claims; }, partners});
@@ -50,6 +51,7 @@ class Admitting : public testing::Test {
   double own_share_of_core = 1;
   bool loses_air = true;
   bool is_covered_for = false;
+  bool only_waits = false;
   bool keeps_stopping = false;
   int partners = 1;
   int cuts = 0;
@@ -82,6 +84,7 @@ TEST_F(Admitting, TheFewestOutputsGoThatWillDo) {
 }
 
 TEST_F(Admitting, OutputsComeBackSoonToAWorkerThatOnlyWaitedForACore) {
+  only_waits = true;
   own_share_of_core = 0.05;
   run_for(3s, 5.5);
   ASSERT_LT(fewest, 8);
@@ -90,6 +93,7 @@ TEST_F(Admitting, OutputsComeBackSoonToAWorkerThatOnlyWaitedForACore) {
 }
 
 TEST_F(Admitting, LargeOutputsComeBackBehindASmallOne) {
+  only_waits = true;
   claims.front().load = 0.001;
   run_for(1min, 0.5);
   ASSERT_EQ(fewest, 1);
