@@ -16,4 +16,20 @@ A running router tries again, as for any failed save. One that is starting tries
 
 **Tests.** `ReadErrors.*` fail each read in turn, of a store with saves in its log, and of a day. All three failed without the fix.
 
-**Cost.** A sector that is bad for good used to be healed by a new file. It now needs an engineer, who is told to give the router an empty store.
+**Cost.** A router whose disk refuses every read no longer starts.
+
+## The first fix never healed a bad sector
+
+**Found by** the test of that fix.
+
+**How it showed.** One bad sector in an old day stopped that router's whole log. One in `schedule.db` kept the router down, against the promise that it is back within 3 s.
+And `apply` kept an old still in place of one that it could not read, since a `ReadFailure` is an `InputError`.
+
+**Wrong guess.** That a sector which is bad for good could be left to an engineer, as a cost.
+
+**Fix.** A refused read is tried ten times more, in half a second, for as long as another part of the file can be read. So one passing error is not even seen. If all ten fail, that is a bad sector, and counts as damage.
+If the other part fails too, the disk is away, and the file is left alone. `apply` fails on a still that it cannot read.
+
+**Tests.** `ReadErrors.*BadSector*`.
+
+**Left.** A day of which no part can be read holds up that router's log, under `as_run_failing`, until someone removes the file.

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <thread>
 #include <utility>
 
 #include "show/private_file.h"
@@ -25,18 +27,39 @@ sqlite3_file* file_of(sqlite3* database, int operation) {
 }
 
 /// SQLite reports a read that the disk refused as damage, or as a finding of its integrity check. So its
-/// files are opened through a layer that notes the refusal here, for the `check` that follows.
-thread_local int read_error = 0;
+/// files are opened through a layer that notes the refusal, for the `check` that follows.
+struct Refusal {
+  int error = 0;
+  bool is_bad_sector = false;  ///< It was refused again and again, while another part of the file was given.
+};
+thread_local Refusal last_refusal;
 
 /// SQLite's own, but for `xRead`.
 struct WatchedMethods : sqlite3_io_methods {
   decltype(xRead) read = nullptr;
 };
 
+bool is_refused(int result) { return result != SQLITE_OK && result != SQLITE_IOERR_SHORT_READ; }
+
 int watched_read(sqlite3_file* file, void* bytes, int count, sqlite3_int64 offset) {
-  const int result = static_cast<const WatchedMethods*>(file->pMethods)->read(file, bytes, count, offset);
-  if (result != SQLITE_OK && result != SQLITE_IOERR_SHORT_READ)
-    file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &read_error);
+  constexpr int kRetries = 10;
+  constexpr std::chrono::milliseconds kPause{50};
+  const auto read = std::bind_front(static_cast<const WatchedMethods*>(file->pMethods)->read, file);
+  const auto gives_another_part = [&] {
+    char byte = 0;
+    return !is_refused(read(&byte, 1, offset < 2L * kPageBytes ? 3L * kPageBytes : 0));
+  };
+  int result = read(bytes, count, offset);
+  if (last_refusal.error != 0) return result;
+  int retries = 0;
+  for (; is_refused(result) && retries < kRetries && gives_another_part(); ++retries) {
+    std::this_thread::sleep_for(kPause);
+    result = read(bytes, count, offset);
+  }
+  if (is_refused(result)) {
+    file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &last_refusal.error);
+    last_refusal.is_bad_sector = retries == kRetries;
+  }
   return result;
 }
 
@@ -66,10 +89,12 @@ const char* watching_layer() {
 }
 
 int check(sqlite3* database, int result) {
-  const int refusal = std::exchange(read_error, 0);
+  const Refusal refusal = std::exchange(last_refusal, {});
   // A commit that has ended well stands, though the checkpoint after it could not read.
-  if (refusal != 0 && result != SQLITE_OK && result != SQLITE_DONE)
-    throw ReadFailure("it cannot be read: " + std::generic_category().message(refusal));
+  if (refusal.error != 0 && result != SQLITE_OK && result != SQLITE_DONE) {
+    if (refusal.is_bad_sector) throw CorruptStore("the disk has a bad sector in it");
+    throw ReadFailure("it cannot be read: " + std::generic_category().message(refusal.error));
+  }
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) return result;
   // In a fixed statement, a plain error means that the schema is damaged. Whoever makes one from a request
   // must confirm the damage.

@@ -14,7 +14,7 @@ struct sqlite3_stmt;
 
 namespace framelock {
 
-/// What was read is wrong. A read that fails is a ReadFailure.
+/// What was read is wrong, or lies in a bad sector. Any other read that fails is a ReadFailure.
 struct CorruptStore : std::runtime_error {
   using std::runtime_error::runtime_error;
 };

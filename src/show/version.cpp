@@ -2,6 +2,7 @@
 
 #include "show/destination_numbers.h"
 #include "show/file_parts.h"
+#include "show/read_failure.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 #include "show/version_mark.h"
@@ -98,6 +99,8 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
     try {
       const std::string bytes = read_text_file(still.file);
       packed.stills[still.name].assign(bytes.begin(), bytes.end());
+    } catch (const ReadFailure&) {
+      throw;
     } catch (const InputError&) {
       // A still is no reason to keep a show off the air. Routers raise an alarm for one that they lack.
       if (const Buffer* kept = in_force != nullptr ? lookup(in_force->stills, still.name) : nullptr)

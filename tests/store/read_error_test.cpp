@@ -15,10 +15,12 @@ namespace fs = std::filesystem;
 
 constexpr Id kWorld{7};
 
-/// While it exists, `count` of this thread's reads in SQLite fail, after `first` that do not.
+/// While it exists, `count` of this thread's reads in SQLite fail, after `first` that do not. With
+/// `sector`, only reads of that byte count.
 class FailingReads {
  public:
-  FailingReads(int first, int count) {
+  FailingReads(int first, int count, off64_t sector = -1) {
+    bad_byte = sector;
     reads_to_pass = first;
     reads_to_fail = count;
     replace(reinterpret_cast<sqlite3_syscall_ptr>(&read));
@@ -35,13 +37,17 @@ class FailingReads {
     EXPECT_EQ(system->xSetSystemCall(system, "pread64", call), SQLITE_OK);
   }
   static ssize_t read(int file, void* bytes, std::size_t count, off64_t offset) {
-    if (reads_to_pass-- > 0 || reads_to_fail-- <= 0) return pread64(file, bytes, count, offset);
+    const bool is_elsewhere =
+        bad_byte >= 0 && (offset > bad_byte || std::cmp_less_equal(count, bad_byte - offset));
+    if (is_elsewhere || reads_to_pass-- > 0 || reads_to_fail-- <= 0)
+      return pread64(file, bytes, count, offset);
     errno = EIO;
     return -1;
   }
 
   static inline thread_local int reads_to_pass = 0;
   static inline thread_local int reads_to_fail = 0;
+  static inline thread_local off64_t bad_byte = -1;
 };
 
 /// `left` is a store as a power cut leaves it, with some saves in the file and some in its log.
@@ -107,6 +113,20 @@ TEST_F(ReadErrors, ADayOfTheLogIsKeptWhicheverReadFails) {
     has_failed = FailingReads::have_all_come();
   }
   EXPECT_GT(read, 5);
+}
+
+TEST_F(ReadErrors, AStoreWithABadSectorIsSetAsideSoThatItsRouterRejoins) {
+  const FailingReads failing(0, INT_MAX, 9000);
+  EXPECT_TRUE(SqliteStore(left, real_platform(), Show()).load(kWorld).snapshot.empty());
+  EXPECT_TRUE(exists(left / "schedule.db.corrupt"));
+}
+
+TEST_F(ReadErrors, ADayWithABadSectorIsSetAsideSoThatItIsCopiedAgain) {
+  fs::copy(SOURCE_DIR "/tests/store/fixtures/version-5/as-run", scratch / "as-run");
+  const FailingReads failing(0, INT_MAX, 0);
+  AsRunFolder folder(scratch / "as-run");
+  EXPECT_THROW(folder.survey(), std::runtime_error);
+  EXPECT_NO_THROW(folder.survey());
 }
 
 }  // namespace
