@@ -35,6 +35,8 @@ class BacklogGatherer {
   std::vector<Subscription> backlogs_;
   std::map<Id, Id> placed_as_;
   std::set<std::pair<Id, FrameNumber>> told_;
+  std::map<std::pair<Id, FrameNumber>, ShowTime> first_seen_;  ///< Of the frames that are not yet whole.
+  std::map<Id, ShowTime> next_fetches_;                        ///< By flow.
   Duration look_every_{};
   ShowTime next_look_;
   ShowTime next_blind_fetch_;

@@ -165,5 +165,21 @@ TEST(Recovered, AGatewayStandsInForItsTwin) {
   EXPECT_THAT(repeats_in(fabric, 2s), testing::IsEmpty());
 }
 
+// Jitter breaks up every batch of packets, which leaves a router's one worker little time for fetches.
+TEST(Routers, KeepUpWithColdCutsInABurstOfJitter) {
+  Fabric({.seconds = 3,
+          .mbps = 80,
+          .cameras = 24,
+          .delay_ms = 295,
+          .hubs = R"({ name = "a", workers = 1 })",
+          .production = R"(survive = "router", layers = 2)",
+          .network = "delay_ms = [20, 80]",
+          .events = R"({ at_s = 0, for_s = 2, do = "jitter", site = "v1", extra_ms = 150 },
+                       { at_s = 0.5, for_s = 1, do = "burst", switches = 30 })",
+          .seed = 3,
+          .hosts = R"({ name = "all", nodes = "*", cores = 16 })"})
+      .finish();
+}
+
 }  // namespace
 }  // namespace framelock::sim

@@ -72,5 +72,13 @@ TEST_F(Gathering, AsksSeldomForASmallFrame) {
   EXPECT_EQ(fetches_in(14ms).size(), 2);
 }
 
+TEST_F(Gathering, AsksOnceAPeriodForFramesThatJitterHasScattered) {
+  follow(300);
+  arrive(0, 1);
+  fetches_in(80ms);
+  arrive(1, 1);
+  EXPECT_EQ(std::ranges::count(fetches_in(100ms), 1), 5);
+}
+
 }  // namespace
 }  // namespace framelock

@@ -56,8 +56,9 @@ int Arrivals::receive(Path path, int fd, std::span<mmsghdr> messages, Stopwatch&
 
   std::size_t count = 0;
   while (count < messages.size() && !queue.next().empty() && queue.next().top().waybill.due <= looked_) {
-    const Waiting arrival = queue.next().top();
-    queue.next().pop();
+    auto& waiting = queue.next();
+    Waiting arrival = waiting.top();
+    waiting.pop();
     if (had_room(queue, arrival)) {
       auto& [message, bytes] = messages[count++];
       bytes = hand_over(arrival, {message.msg_iov, message.msg_iovlen}, watch);
@@ -68,7 +69,7 @@ int Arrivals::receive(Path path, int fd, std::span<mmsghdr> messages, Stopwatch&
       ++queue.drops;
       has_overflowed_ = true;
     }
-    if (arrival.line != nullptr) look_at(*arrival.line);
+    arrival.line != nullptr ? look_at(*arrival.line) : queue_next_part(waiting, std::move(arrival));
   }
   if (has_rung_ && next_due() > looked_) rest(watch);
   return static_cast<int>(count);
@@ -128,8 +129,8 @@ void Arrivals::hold(Bytes parcel) {
   if (!is_ours(waybill, parcel.size())) return;
   if (waybill.wants_line) open_line(waybill);
   const Bytes holds = parcel.last(waybill.holds * sizeof(Hold));
-  whole.parcel = std::make_shared<const Buffer>(parcel.begin() + sizeof waybill, holds.begin());
-  whole.bytes = whole.parcel->size();
+  whole.parcel = std::make_shared<Parcel>(Parcel{Buffer(parcel.begin() + sizeof waybill, holds.begin())});
+  whole.bytes = whole.parcel->packets.size();
   auto& waiting = waybill.is_quiet ? paths_[waybill.path].quiet : paths_[waybill.path].waiting;
   if (holds.empty()) return waiting.push(std::move(whole));
 
@@ -138,14 +139,26 @@ void Arrivals::hold(Bytes parcel) {
     std::memcpy(&hold, &holds[packet * sizeof hold], sizeof hold);
     return Hold(hold);
   };
+  std::vector<Parcel::Part>& parts = whole.parcel->later_parts;
+  parts.reserve(waybill.holds);
   for (std::size_t first = 0, end = 1; first < waybill.holds; first = end++) {
     while (end < waybill.holds && hold_of(end) == hold_of(first)) ++end;
-    Waiting part = whole;
-    part.waybill.due += hold_of(first);
-    part.offset = std::min(first * waybill.packet_bytes, whole.bytes);
-    part.bytes = std::min(end * waybill.packet_bytes, whole.bytes) - part.offset;
-    waiting.push(std::move(part));
+    const std::size_t offset = std::min(first * waybill.packet_bytes, whole.bytes);
+    parts.push_back(
+        {waybill.due + hold_of(first), offset, std::min(end * waybill.packet_bytes, whole.bytes) - offset});
   }
+  std::ranges::sort(parts, std::greater{});
+  queue_next_part(waiting, std::move(whole));
+}
+
+void Arrivals::queue_next_part(std::priority_queue<Waiting>& waiting, Waiting last) {
+  std::vector<Parcel::Part>& parts = last.parcel->later_parts;
+  if (parts.empty()) return;
+  last.waybill.due = parts.back().due;
+  last.offset = parts.back().offset;
+  last.bytes = parts.back().bytes;
+  parts.pop_back();
+  waiting.push(std::move(last));
 }
 
 void Arrivals::open_line(const Waybill& waybill) {
@@ -176,7 +189,7 @@ bool Arrivals::had_room(PathQueue& queue, const Waiting& arrival) const {
 
 std::size_t Arrivals::hand_over(const Waiting& arrival, std::span<const iovec> room, Stopwatch& watch) {
   if (arrival.line == nullptr) {
-    Bytes rest = Bytes(*arrival.parcel).subspan(arrival.offset, arrival.bytes);
+    Bytes rest = Bytes(arrival.parcel->packets).subspan(arrival.offset, arrival.bytes);
     for (const iovec& piece : room) {
       const Bytes part = rest.first(std::min(rest.size(), piece.iov_len));
       std::ranges::copy(part, static_cast<std::uint8_t*>(piece.iov_base));

@@ -28,13 +28,26 @@ class Arrivals {
     UdpSocket socket;
     bool is_head_known = false;
   };
+  /// One from the inbox. Only its next part is in a queue, which jitter would otherwise make as long as the
+  /// packets on their way.
+  struct Parcel {
+    struct Part {
+      MonoTime due;
+      std::size_t offset = 0;
+      std::size_t bytes = 0;
+
+      auto operator<=>(const Part&) const = default;
+    };
+    Buffer packets;
+    std::vector<Part> later_parts;  ///< The last to arrive comes first.
+  };
   /// Packets that arrive together: the head of a line, or else part of a parcel from the inbox.
   struct Waiting {
     Waybill waybill;
     std::size_t offset = 0;
     std::size_t bytes = 0;
     Line* line = nullptr;
-    std::shared_ptr<const Buffer> parcel;
+    std::shared_ptr<Parcel> parcel;
 
     bool operator<(const Waiting& other) const {
       return std::tie(waybill.due, waybill.sent, offset) >
@@ -62,6 +75,7 @@ class Arrivals {
   void look_at(Line& line);
   void empty_inbox(Stopwatch& watch);
   void hold(Bytes parcel);
+  static void queue_next_part(std::priority_queue<Waiting>& waiting, Waiting last);
   void open_line(const Waybill& waybill);
   bool is_ours(const Waybill& waybill, std::size_t parcel_bytes) const;
   bool had_room(PathQueue& queue, const Waiting& arrival) const;
