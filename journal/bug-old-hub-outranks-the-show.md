@@ -14,6 +14,9 @@ Hub b's routers had not left their generation, as it first seemed. They went on 
 
 **Wrong guesses.** "The older generation wins" fails once the sound hub has had a cold start of its own. "Yield to whoever still commits" would let a router that wakes from a pause, and commits what was queued for it, end a sound generation.
 So a rival must be seen to commit for a second.
+The first fix passed its tests, and still lost the lock in 5 of 200 random orders of the same faults, all with a spare. A router that the file no longer wanted dropped its running member on hearing of the other seats,
+and a tie went by the newest start, not by the first since the parting. Three more orders left the show waiting. In one, a router that had yielded took its old seat again, and told of it.
+In two, the power failed as the hubs met. Routers now start against the known seats if they have a desk's answers which those seats' routers lack.
 
 **Tests.** `OldDisks.OfRoutersThatWereLeftCostTheShowNothing`, `OldDisks.OfAWholeHub*`, `OldDisks.FromBeforeAMove*`, `Rivals.*`.
 

@@ -46,11 +46,15 @@ struct FoundingRequest {
   std::optional<Era> era;
 };
 
+/// How a file compares with the one that a router last ran under an earlier release.
+enum class LastRun : std::uint8_t { kUnknown, kKept, kTakenFrom };
+
 /// Topic::kFoundingAnswer. Without an answer, the router is ready.
 struct FoundingReply {
   FileKey file{};
   std::optional<ApplyAnswer> answer;
   Ticket ticket{};
+  LastRun last_run = LastRun::kUnknown;
 };
 
 /// Topic::kEraRequest. A router repeats it while it is out of a production's schedule.

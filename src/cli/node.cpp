@@ -95,8 +95,10 @@ Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& ope
     return run_idle(show, *process);
   }
   router.emplace(process->setup(*store), *store);
-  if (const auto& guard = show.upgrade_guard())
+  if (const auto& guard = show.upgrade_guard()) {
     router->versions().object_to_founding = std::bind_front(&UpgradeGuard::objection_to, *guard);
+    router->versions().knows_last_file = guard->knows_last_file();
+  }
   router->set_stills({.are_to_come = true});
   process->prepare = [&](const Show& next) {
     if (next.version == 0) return;  // It has no stills, and makes no output.

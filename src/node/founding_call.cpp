@@ -19,6 +19,13 @@ FoundingCall::FoundingCall(Node& node, MonoTime now, const std::array<Id, 3>& ro
 void FoundingCall::hear(MonoTime now, Id router, const FoundingReply& reply) {
   const auto* place = std::ranges::find(era_.routers, router);
   if (answer_ || reply.file != key_of(request_.file.file) || place == era_.routers.end()) return;
+  if (reply.last_run == LastRun::kKept) have_run_it_.insert(router);
+  if (reply.answer && reply.last_run == LastRun::kTakenFrom) {
+    objection_ = reply.answer;
+    objection_stands_at_ = std::min(objection_stands_at_, now + kWaitForThird);
+    if (have_run_it_.size() >= 2) ready_.insert(router);
+    return;
+  }
   if (reply.answer) {
     // Once one router has taken the version, it reaches the others whatever they had.
     if (!request_.is_agreed || reply.answer->result == ApplyResult::kApplied) answer_ = reply.answer;
@@ -37,6 +44,7 @@ bool FoundingCall::are_enough(MonoTime now, std::ptrdiff_t routers) {
 }
 
 std::optional<MonoTime> FoundingCall::poll(MonoTime now) {
+  if (now >= objection_stands_at_ && have_run_it_.size() < 2) answer_ = objection_;
   if (answer_ || now >= std::max(began_, node_.versions().parts().last_asked(held_)) + Applier::kPatience) {
     done_(answer_.value_or(ApplyAnswer{}));
     return std::nullopt;

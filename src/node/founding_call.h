@@ -30,6 +30,10 @@ class FoundingCall {
   MonoTime began_;
   MonoTime ask_at_;
   std::set<Id> ready_;
+  std::set<Id> have_run_it_;  ///< Those that say LastRun::kKept.
+  /// Of a router that may only have been off for the last edit, which the other two can show.
+  std::optional<ApplyAnswer> objection_;
+  MonoTime objection_stands_at_ = kNever;
   MonoTime two_since_ = kNever;
   std::optional<ApplyAnswer> answer_;
 };

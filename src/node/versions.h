@@ -22,6 +22,8 @@ class Versions {
   /// Why a router will not have the show founded on that file, if it will not.
   std::function<std::optional<std::string>(const ShowFile&)> object_to_founding =
       [](const ShowFile& /*first*/) { return std::nullopt; };
+  /// Whether it knows which file it last ran under an earlier release, and so can object.
+  bool knows_last_file = false;
   /// A supervisor has ordered a start, and the catalogue waits too. Only the show's key can order that.
   std::function<void()> on_catalogue_order = [] {};
   /// The file was edited while the show was stopped. Until that is settled, the router is not live to desks.

@@ -101,9 +101,10 @@ void Productions::add_members(MonoTime now) {
 /// The next member would take a save that is under way to be on disk.
 void Productions::drop_idle_members(MonoTime now) {
   drop_at_ = now + kSlowBeat;
-  if (keeper_ && !takes_part(now, catalogue::kId) && !keeper_->member().is_saving()) keeper_.reset();
+  const auto is_busy = [](auto& member) { return member.is_saving() || member.usher().has_joined(); };
+  if (keeper_ && !takes_part(now, catalogue::kId) && !is_busy(keeper_->member())) keeper_.reset();
   std::erase_if(members_, [&](const auto& member) {
-    if (takes_part(now, member.first) || member.second->is_saving()) return false;
+    if (takes_part(now, member.first) || is_busy(*member.second)) return false;
     cut_lists_.erase(member.first);
     return changed_ = true;
   });

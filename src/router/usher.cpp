@@ -197,9 +197,11 @@ void Usher::tell_node(MonoTime now, Seating seating) {
   disputed_since_ = is_disputed ? std::min(disputed_since_, now) : kNever;
   if (seating.era == known.era && known.generation != 0 && seating.generation != known.generation) {
     if (seating.routers == known.routers) return;
-    const bool is_credible = has_just_joined || !known.rules_out(seating.era, seating.routers);
+    // Stores that have been carried to other routers change several seats in one start.
+    const bool has_just_founded = has_just_joined && member_.state().seats[member_.place()].claimed == schedule::kNoTick;
+    const bool is_credible = has_just_founded || !known.rules_out(seating.era, seating.routers);
     if (disputed_since_ <= now - kDisputeLasts && member_.votes() &&
-        (is_credible || member_.prevailed_at() >= disputed_since_)) {
+        (is_credible || member_.prevailed_at() >= disputed_since_ - kDisputeLasts)) {
       seating.generation = std::max(seating.generation, known.generation + 1);
     } else if (announced_.routers == known.routers) {
       seating.generation = std::max(seating.generation, known.generation);

@@ -39,6 +39,8 @@ class Usher {
   bool is_seated() const { return is_among(production_->routers, node_.self().id); }
   /// Whether ticks are being committed, here or at a router that it hears.
   bool is_running(MonoTime now) const { return ran_at_ > now - 1s - 2 * rate_.period(); }
+  /// It may be so though the node knows of other seats, until the two generations have met.
+  bool has_joined() const { return member_.joined(); }
   MonoTime ran_at() const { return ran_at_; }
   /// Two of the seats' routers have long been out of reach, and the file wants others that are here.
   bool is_stranded(MonoTime now) const;

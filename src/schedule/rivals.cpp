@@ -5,23 +5,31 @@
 namespace framelock::schedule {
 namespace {
 
-/// First, how many commands it has from before their ways parted, since an old disk has fewer. Next, whether
-/// it has any of its own to lose, and whether the other was started behind its back.
-auto merits(const Rival& rival, const Rival& other) {
-  const Milestone* shared = &rival.lineage.front();
-  for (const Milestone& each : rival.lineage) {
-    if (std::ranges::count(other.lineage, each.generation, &Milestone::generation) > 0) shared = &each;
+/// Its lineage from the last generation that the other has too.
+std::span<const Milestone> branch_of(const Rival& rival, const Rival& other) {
+  std::size_t shared = 0;
+  for (std::size_t at = 0; at < rival.lineage.size(); ++at) {
+    if (std::ranges::count(other.lineage, rival.lineage[at].generation, &Milestone::generation) > 0)
+      shared = at;
   }
-  const Milestone& own = rival.lineage.back();
-  return std::tuple(shared->commands, own.commands > shared->commands, shared == &own, rival.has_known_seats);
+  return rival.lineage.subspan(shared);
+}
+
+/// In the order of their weight.
+auto merits(const Rival& rival, const Rival& other) {
+  const std::span<const Milestone> own = branch_of(rival, other);
+  const std::span<const Milestone> theirs = branch_of(other, rival);
+  const std::uint64_t commands_before_parting = own.front().commands;  // An old disk has fewer.
+  const bool has_commands_to_lose = own.back().commands > commands_before_parting;
+  const bool never_stopped = own.size() == 1;
+  // Of two starts from one state, it is the later that should not have been made.
+  const Generation their_start = theirs[std::min<std::size_t>(1, theirs.size() - 1)].generation;
+  return std::tuple(commands_before_parting, has_commands_to_lose, never_stopped,
+                    rival.has_known_seats && !has_commands_to_lose, their_start);
 }
 
 }  // namespace
 
-bool prevails(const Rival& one, const Rival& other) {
-  // Of two starts from one state, it is the later that should not have been made.
-  return std::pair(merits(one, other), other.lineage.back().generation) >
-         std::pair(merits(other, one), one.lineage.back().generation);
-}
+bool prevails(const Rival& one, const Rival& other) { return merits(one, other) > merits(other, one); }
 
 }  // namespace framelock::schedule

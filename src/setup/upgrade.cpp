@@ -7,6 +7,7 @@
 #include "migration/notes.h"
 #include "setup/home.h"
 #include "show/private_file.h"
+#include "show/read_failure.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
@@ -19,12 +20,20 @@ namespace fs = std::filesystem;
 
 using Loss = std::optional<std::string>;
 
+/// A store that is migrated under such a file leaves that production's schedule behind for good.
+Loss production_lost(const Show& last, const Show& next) {
+  for (const auto& [id, production] : last.productions) {
+    if (!next.productions.contains(id)) return fmt::format("lacks the production {}", production.name);
+  }
+  return std::nullopt;
+}
+
 Loss loss_between(const Show& last, const Show& next) {
+  if (Loss loss = production_lost(last, next)) return loss;
   const std::set<Id> asked = productions_to_ask(last, next);
   for (const auto& [id, production] : last.productions) {
-    const Production* const kept = lookup(next.productions, id);
-    if (kept == nullptr) return fmt::format("lacks the production {}", production.name);
-    if (kept->routers != production.routers) return fmt::format("gives {} other routers", production.name);
+    if (next.productions.at(id).routers != production.routers)
+      return fmt::format("gives {} other routers", production.name);
     if (asked.contains(id))
       return fmt::format("takes an output, a source or a sound level from {}", production.name);
   }
@@ -41,7 +50,10 @@ Loss store_left_between(const Show& last, const Show& next) {
 }
 
 std::set<Id> old_schedules_in(const fs::path& store) try {
-  return fs::exists(store / kStoreFileName) ? StoreFile(store / kStoreFileName).old_keys() : std::set<Id>();
+  if (!fs::exists(store / kStoreFileName)) return {};
+  return read_patiently([&] { return StoreFile(store / kStoreFileName).old_keys(); });
+} catch (const ReadFailure&) {
+  throw;
 } catch (const std::runtime_error&) {
   return {};  // The router says what is wrong with a store when it opens it.
 }
@@ -64,10 +76,13 @@ Loss work_lost(const Show& show, Id production, const schedule::Ledger& ledger) 
 }
 
 Loss work_lost(const Show& show, const fs::path& store) try {
-  for (const auto& [id, ledger] : StoreFile(store / kStoreFileName).first_releases_ledgers(show)) {
+  const auto read = [&] { return StoreFile(store / kStoreFileName).first_releases_ledgers(show); };
+  for (const auto& [id, ledger] : read_patiently(read)) {
     if (Loss loss = work_lost(show, id, ledger)) return loss;
   }
   return std::nullopt;
+} catch (const ReadFailure&) {
+  throw;
 } catch (const std::runtime_error&) {
   return std::nullopt;  // A damaged store counts as lost.
 }
@@ -111,6 +126,8 @@ Loss loss_of_all(const std::map<fs::path, ShowPtr>& shows, const auto& loss_of) 
 
 constexpr std::string_view kRemedy =
     "upgrade on the file that the routers last ran, and then make the change";
+constexpr std::string_view kRemedyIfOff =
+    ". If only this router was off for that edit, delete that copy and empty its store";
 
 }  // namespace
 
@@ -121,17 +138,23 @@ UpgradeGuard::UpgradeGuard(fs::path file, const ShowFile& own, Id router) : file
   for (const fs::path& copy : migration::last_good_files(state, file_, *show)) {
     try {
       Hosts hosts = Hosts::as_remembered(ask_briefly, own.hosts);
-      ShowPtr last = parse_show(read_text_file(copy), file_, &hosts);
+      ShowPtr last = parse_show(read_patiently([&] { return read_text_file(copy); }), file_, &hosts);
       last_ran_[copy] = std::move(last);
+    } catch (const ReadFailure&) {
+      throw;
     } catch (const InputError&) {  // This release needs that file to be edited.
     }
   }
+  const bool is_alone =
+      last_ran_.size() == 1 && last_ran_.contains(migration::last_good_file(state, file_, self.name));
   const Loss loss =
       last_ran_.empty() ? loss_by_stores(state, *show, self) : loss_of_all(last_ran_, [&](const Show& last) {
-        const Loss taken = loss_between(last, *show);
+        const Loss taken = is_alone ? production_lost(last, *show) : loss_between(last, *show);
         return taken ? taken : store_left_between(last, *show);
       });
-  if (loss) throw InputError(fmt::format("{} {}; {}", file_.string(), *loss, kRemedy));
+  if (loss)
+    throw InputError(
+        fmt::format("{} {}; {}{}", file_.string(), *loss, kRemedy, is_alone ? kRemedyIfOff : ""));
 
   // Once the store has been opened it no longer tells that it is an earlier release's.
   if (last_ran_.empty() && !old_schedules_in(self.store).empty()) {

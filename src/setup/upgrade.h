@@ -10,11 +10,13 @@ namespace framelock {
 class UpgradeGuard {
  public:
   /// For a router that is about to start on `own`, with no version. Throws an InputError, and has touched no
-  /// store, if `own` takes anything away.
+  /// store, if `own` takes anything away. But if only this router's own last file says so, it may have been
+  /// off for the last edit, so that is left to the founding.
   UpgradeGuard(std::filesystem::path file, const ShowFile& own, Id router);
 
   /// Why the show may not be founded on that file. It touches no disk.
   std::optional<std::string> objection_to(const ShowFile& first) const;
+  bool knows_last_file() const { return !last_ran_.empty(); }
 
  private:
   std::filesystem::path file_;

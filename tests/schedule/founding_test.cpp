@@ -270,6 +270,7 @@ TEST(Rivals, OneOfTwoPrevailsAndAHigherNumberDoesNotHelp) {
   expect_first({{old, 10}, {later, 11}}, {{old, 10}});
   expect_first({{old, 10}, {latest, 10}}, {{old, 9}, {later, 20}});
   expect_first({{old, 10}, {later, 11}}, {{old, 10}, {latest, 20}});
+  expect_first({{old, 10}, {later, 11}, {{1, 8}, 11}}, {{old, 10}, {latest, 20}});
 }
 
 TEST(Vouching, NeedsBothOffersNearTheNoteAndANumberAsHigh) {

@@ -230,6 +230,14 @@ TEST_F(OldFolder, StartsNoRouterOnAFileThatTakesFromTheLastGoodOne) {
   EXPECT_TRUE(request);
 }
 
+TEST_F(OldFolder, LeavesItToTheFoundingIfARouterMayOnlyHaveMissedTheLastEdit) {
+  leave_copy();
+  EXPECT_THAT(verdict_on(renamed, "london/r2"), HasSubstr("If only this router was off"));
+  const std::string edited = replaced(first, "outputs = 3", "outputs = 2");
+  ASSERT_EQ(verdict_on(edited, "london/r2"), "nothing was refused");
+  EXPECT_THAT(objection_to(edited), HasSubstr("takes an output"));
+}
+
 TEST_F(OldFolder, StartsNoRouterOnAFileThatLacksWhatItsStoreHasLockedOrBooked) {
   leave_store();
   EXPECT_THAT(

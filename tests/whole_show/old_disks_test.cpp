@@ -210,6 +210,31 @@ TEST_F(OldDisks, OfAWholeHubYieldThoughItHasAnsweredCommandsAndSeatedASpare) {
   expect_work_kept();
 }
 
+TEST_F(OldDisks, OfAWholeHubThatHasSeatedASpareYieldThoughTheFileWantsItBack) {
+  wake_the_hub_that_was_left(kHubA, 15s);
+  stop(studio, {"a/r3"});
+  apply(on(kRouters, kRouters));
+  studio.world.run_for(40s);
+  // Hub b hears of the other seats a moment before it can meet their routers.
+  cut_apart({"a/r1", "a/r2", "a/r4"}, kInB);
+  const Seating stale = machine_of(studio, "a/r1").node()->seatings().of(kHome);
+  machine_of(studio, "b/r1").node()->seatings().learn(kHome, stale);
+  studio.world.run_for(1s);
+  studio.world.tap = nullptr;
+  studio.world.run_for(20s);
+  expect_work_kept();
+}
+
+TEST_F(OldDisks, OfAWholeHubThatHasSeatedASpareYieldThoughThePowerFailsAsTheHubsMeet) {
+  wake_the_hub_that_was_left(kHubA, 15s);
+  stop(studio, {"a/r3"});
+  studio.world.run_for(40s);
+  studio.world.tap = nullptr;
+  restart(studio, all_but({"a/r3"}));
+  studio.world.run_for(20s);
+  expect_work_kept();
+}
+
 TEST_F(OldDisks, OfRoutersThatWereLeftBringNothingBackAfterAForcedMoveBack) {
   const FrameNumber booking = book(studio, to(3));
   studio.press(Lock{kOutput});

@@ -1,5 +1,6 @@
 // The first start after an upgrade from a release that had no eras.
 #include "migration/origins.h"
+#include "node/versions.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -53,6 +54,23 @@ TEST_F(FirstEra, OnOneStoreAndTwoEmptyOnesNeedsAnOrder) {
   EXPECT_THAT(alarms(studio, "a/r1", "start_needs_order"), HasSubstr("Only one of its routers"));
   order();
   expect_schedule_kept();
+}
+
+TEST(FoundingAtAnUpgrade, OverrulesOneRoutersObjectionOnlyIfBothOthersLastRanTheFile) {
+  for (const bool does_third_know : {true, false}) {
+    Studio studio{"", "", 0.1, 0, "", "", 3, false};
+    for (const std::string& router : kRouters)
+      machine_of(studio, router).node()->versions().knows_last_file = router != "a/r3" || does_third_know;
+    machine_of(studio, "a/r1").node()->versions().object_to_founding = [](const ShowFile& /*first*/) {
+      return std::optional<std::string>("it takes an output");
+    };
+    auto answer = std::make_shared<std::optional<ApplyAnswer>>();
+    studio.desk().apply(studio.cluster.engineer().first_version().file,
+                        [answer](const ApplyAnswer& given) { *answer = given; });
+    EXPECT_EQ(await(studio, answer).result, does_third_know ? ApplyResult::kApplied : ApplyResult::kRefused);
+    studio.world.run_for(5s);
+    EXPECT_EQ(studio.view().live, does_third_know);
+  }
 }
 
 TEST_F(FirstEra, WindsNoScheduleBackWithoutAnOrder) {

@@ -31,7 +31,8 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
   if (request.file.follows() == 0 && unopposed_ != fetching_) {
     const auto file = assemble(listing, fetch_->held);
     if (auto objection = file ? versions.object_to_founding(*file) : std::nullopt)
-      return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {*std::move(objection)}}}};
+      return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {*std::move(objection)}}},
+                           .last_run = versions.knows_last_file ? LastRun::kTakenFrom : LastRun::kUnknown};
     unopposed_ = fetching_;
   }
   if (request.is_agreed) {
@@ -41,7 +42,7 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
                         .applied_at = request.time});
     fetch_.reset();
   }
-  return FoundingReply{};
+  return FoundingReply{.last_run = versions.knows_last_file ? LastRun::kKept : LastRun::kUnknown};
 }
 
 std::optional<FoundingReply> CatalogueFounder::begin_era(MonoTime now, const FoundingRequest& request,
