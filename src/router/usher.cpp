@@ -198,7 +198,8 @@ void Usher::tell_node(MonoTime now, Seating seating) {
   if (seating.era == known.era && known.generation != 0 && seating.generation != known.generation) {
     if (seating.routers == known.routers) return;
     // Stores that have been carried to other routers change several seats in one start.
-    const bool has_just_founded = has_just_joined && member_.state().seats[member_.place()].claimed == schedule::kNoTick;
+    const bool has_just_founded =
+        has_just_joined && member_.state().seats[member_.place()].claimed == schedule::kNoTick;
     const bool is_credible = has_just_founded || !known.rules_out(seating.era, seating.routers);
     if (disputed_since_ <= now - kDisputeLasts && member_.votes() &&
         (is_credible || member_.prevailed_at() >= disputed_since_ - kDisputeLasts)) {

@@ -141,12 +141,15 @@ std::vector<Offer> without_ledgers_ruled_out(std::vector<Offer> offers, const Se
     return std::ranges::none_of(answered, std::bind_front(&Ledger::lacks, offer.ledger));
   };
   const auto is_ruled_out = [&](const Offer& offer) { return offer.ledger->is_ruled_out_by(known); };
-  const auto is_seated = [&](const Offer& offer) { return offer.ledger->generation.era == known.era && !is_ruled_out(offer); };
-  const auto count_whole = [&](const auto& is_of_kind) {
-    return std::ranges::count_if(offers, [&](const Offer& offer) { return is_of_kind(offer) && has_all(offer); });
+  const auto is_seated = [&](const Offer& offer) {
+    return offer.ledger->generation.era == known.era && !is_ruled_out(offer);
   };
-  const bool are_seats_false =
-      std::ranges::count_if(offers, is_seated) >= 2 && count_whole(is_seated) == 0 && count_whole(is_ruled_out) > 0;
+  const auto count_whole = [&](const auto& is_of_kind) {
+    return std::ranges::count_if(offers,
+                                 [&](const Offer& offer) { return is_of_kind(offer) && has_all(offer); });
+  };
+  const bool are_seats_false = std::ranges::count_if(offers, is_seated) >= 2 && count_whole(is_seated) == 0 &&
+                               count_whole(is_ruled_out) > 0;
   for (Offer& offer : offers) {
     if (is_ruled_out(offer) != are_seats_false) offer.ledger = &empty_ledger();
   }
