@@ -61,5 +61,27 @@ TEST(Acknowledged, APreviewBesideAnothersLapsesInAShowThatIsQuiet) {
   EXPECT_THAT(studio.view().view->outputs.at(kOutput).side_previews, testing::IsEmpty());
 }
 
+/// A booking that is decided just as a router adopts the proposal is seen only by the review. Hubs that
+/// are far apart leave several ticks for that.
+TEST(Acknowledged, ABookingAndTheRemovalOfItsCameraNeverBothGoThrough) {
+  std::set<bool> outcomes;
+  for (Duration lag = 0ms; lag < 1500ms; lag += 60ms) {
+    Studio studio(drill::parse_drill(R"(
+        video = { mbps = 0.1 }
+        venue = [{ name = "v1", cameras = 4 }]
+        hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
+        network = { delay_ms = 60, loss = 0 }
+        production = [{ name = "home", outputs = 1 }])"));
+    studio.world.run_for(2s);
+    const FrameNumber frame = studio.leaving_in(1h);
+    const auto answer = begin_apply(studio, without_camera(text_at(studio), 2));
+    studio.world.run_for(lag);
+    const bool is_booked = studio.press(Take{to(2), frame, frame, true}).result == Result::kAck;
+    EXPECT_NE(is_booked, await(studio, answer).result == ApplyResult::kApplied) << to_ms(lag);
+    outcomes.insert(is_booked);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
 }  // namespace
 }  // namespace framelock::sim
