@@ -114,15 +114,33 @@ std::uint64_t AsRunLog::edition() const { return first_edition_ + disk_.holdings
 
 bool AsRunLog::has_whole_log(Id production) const {
   const Followed* live = lookup(followed_, production);
-  if (live == nullptr || !live->is_joined || !on_disk_) return false;
+  if (live == nullptr || !live->is_joined) return false;
   const Production& held = show_->productions.at(production);
-  const auto has_answered = [&](Id router) {
-    return router == node_.self().id || peers_.indexes().contains(router);
+  return has_all_from(held.routers, [&](const std::string& name) { return name == held.name; });
+}
+
+bool AsRunLog::has_past_logs() const {
+  return has_all_from(show_->catalogue, [&](const std::string& name) {
+    return lookup_named(show_->productions, name) == nullptr;
+  });
+}
+
+bool AsRunLog::has_all_from(const Routers& keepers,
+                            const std::function<bool(const std::string&)>& is_meant) const {
+  if (!on_disk_ || !time_) return false;
+  const Holdings own = holdings();
+  const auto is_to_copy = [&](const Wanted& each) {
+    return is_meant(volumes_.all().at(each.range.volume).production);
   };
-  const auto is_its = [&](const Wanted& each) {
-    return volumes_.all().at(each.range.volume).production == held.name;
-  };
-  return std::ranges::all_of(held.routers, has_answered) && std::ranges::none_of(wanted(holdings()), is_its);
+  std::vector<Id> silent(keepers.begin(), keepers.end());
+  std::erase_if(silent,
+                [&](Id router) { return router == node_.self().id || peers_.indexes().contains(router); });
+  if (silent.size() > 1 || std::ranges::any_of(wanted(own), is_to_copy)) return false;
+  // The silent one may be restarting, with the only copy of what is missing here.
+  return silent.empty() || peers_.is_long_silent(silent.front()) ||
+         std::ranges::none_of(volumes_.all(), [&](const auto& each) {
+           return is_meant(each.second.production) && !each.second.gaps(own.of(each.first).rows).empty();
+         });
 }
 
 void AsRunLog::add_status(Status& status) const {
@@ -135,7 +153,7 @@ void AsRunLog::add_status(Status& status) const {
   const bool has_all =
       on_disk_ && peers_.have_all_been_asked() && lacking.empty() &&
       std::ranges::none_of(volumes_.all(), has_unknown_past) &&
-      std::ranges::all_of(kept_by(*show_, volumes_.all(), node_.self().id, Id{}),
+      std::ranges::all_of(kept_by(*show_, volumes_.all(), node_.self().id),
                           [&](const std::string& production) { return is_whole(production, own, lacking); });
   status.add("as_run_copying", {}, has_all ? 0 : 1);
   status.add("as_run_cuts_copied_total", {}, static_cast<double>(copier_.rows_copied()));

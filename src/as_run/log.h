@@ -5,6 +5,7 @@
 #include "as_run/volume_list.h"
 #include "as_run/waiting_rows.h"
 #include "as_run/wording.h"
+#include "show/seats.h"
 
 namespace framelock {
 
@@ -31,6 +32,8 @@ class AsRunLog {
   void close() { volumes_.save(); }
   /// Whether it follows that production, and has every row that its peers, or any router that answers, have.
   bool has_whole_log(Id production) const;
+  /// Likewise for the productions that have left the show, at one of the catalogue's routers.
+  bool has_past_logs() const;
   void add_status(Status& status) const;
 
  private:
@@ -43,6 +46,8 @@ class AsRunLog {
   /// On disk, or on their way there.
   Holdings holdings() const;
   bool has(const AsRun& row) const;
+  /// Of the logs of the productions that are meant, whether it has all that is to be had.
+  bool has_all_from(const Routers& keepers, const std::function<bool(const std::string&)>& is_meant) const;
   const Followed* followed(const std::string& production) const;
   std::uint64_t edition() const;
   void join(const Production& production, const LogNumbers& log);

@@ -11,7 +11,7 @@ void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQ
   const auto* query = std::get_if<AsRunQuery>(&question.what);
   const auto* range = std::get_if<RowRange>(&question.what);
   if (query == nullptr && range == nullptr) {
-    begun.index = index_for(asker, {.productions = kept_by(*show_, volumes_.all(), asker, node_.self().id)});
+    begun.index = index_for(asker, {.productions = kept_by(*show_, volumes_.all(), asker)});
     return node_.send(now, asker, Topic::kAsRun, AsRunMessage{number, std::move(begun)}, Haste::kRoutine);
   }
   if (query != nullptr && question.wants_index) begun.index = index_for(asker, query->search);
@@ -57,7 +57,7 @@ LogIndex AsRunLog::index_for(Id asker, const AsRunSearch& search) const {
   const bool is_search = show_->nodes.at(asker).role == Role::kDesk;
   std::set<std::string> in_full = search.productions;
   if (is_search) {
-    in_full = kept_by(*show_, volumes_.all(), node_.self().id, Id{});
+    in_full = kept_by(*show_, volumes_.all(), node_.self().id);
     for (const auto& [id, held] : index.holdings.volumes) in_full.insert(held.production.name);
     std::erase_if(in_full, [&](const std::string& production) { return !is_sought(search, production); });
   }

@@ -84,9 +84,8 @@ void AsRunLog::end_left_volumes() {
 
 std::vector<Wanted> AsRunLog::wanted(const Holdings& own) const {
   std::vector<Wanted> wanted;
+  const std::set<std::string> kept = kept_by(*show_, volumes_.all(), node_.self().id);
   for (const auto& [router, index] : peers_.indexes()) {
-    if (index.holdings.volumes.empty()) continue;
-    const std::set<std::string> kept = kept_by(*show_, volumes_.all(), node_.self().id, router);
     for (const auto& [id, theirs] : index.holdings.volumes) {
       const Volume* volume = lookup(volumes_.all(), id);
       if (volume == nullptr || !kept.contains(volume->production)) continue;

@@ -11,6 +11,7 @@ constexpr Duration kLongestRest = 30s;
 /// Of a round of visits to routers that hold none of its logs.
 constexpr Duration kTimeForEachVisit = 250ms;
 constexpr std::size_t kVisitsAtOnce = 12;
+constexpr int kVisitsInLongSilence = 5;
 
 }  // namespace
 
@@ -24,7 +25,7 @@ void LogPeers::ask_again() {
 
 void LogPeers::ask_again(Id router) {
   Peer& peer = peers_[router];
-  peer = {.was_asked = peer.was_asked, .was_heard = peer.was_heard};
+  peer = {.missed_visits = peer.missed_visits, .was_asked = peer.was_asked, .was_heard = peer.was_heard};
   indexes_.erase(router);
   due_ = MonoTime::min();
 }
@@ -34,6 +35,7 @@ bool LogPeers::take_answer(MonoTime now, Id router, std::uint64_t number, LogInd
   if (peer == nullptr || peer->asking == 0 || peer->asking != number) return false;
   end_visit(now, router, *peer);
   peer->was_heard = true;
+  peer->missed_visits = 0;
   // In a large show, all routers would otherwise ask each other at the same moments.
   if (index.holdings.volumes.empty() && peers_.size() > kVisitsAtOnce) {
     peer->rest = std::clamp(kTimeForEachVisit * std::ssize(peers_), peer->rest, kLongestRest);
@@ -65,7 +67,10 @@ void LogPeers::ask(MonoTime now, Id router, Peer& peer) {
     peer.asking = node_.host().random() | 1U;
     peer.asked = now;
   }
-  if (now >= peer.asked + kGiveUp) return end_visit(now, router, peer);
+  if (now >= peer.asked + kGiveUp) {
+    ++peer.missed_visits;
+    return end_visit(now, router, peer);
+  }
   node_.keep(now, router, Attention::kSteady);
   if (!node_.link(now, router).up) return;
   peer.due = now + kRetry;
@@ -78,6 +83,10 @@ std::set<Id> LogPeers::heard() const {
     if (peer.was_heard) heard.insert(router);
   }
   return heard;
+}
+
+bool LogPeers::is_long_silent(Id router) const {
+  return peers_.at(router).missed_visits >= kVisitsInLongSilence;
 }
 
 bool LogPeers::have_all_been_asked() const {

@@ -25,6 +25,8 @@ class LogPeers {
   std::set<Id> heard() const;
   /// Whether each has answered once, or has had its chance.
   bool have_all_been_asked() const;
+  /// Whether it has missed so many visits that it is more than restarting. That takes about half a minute.
+  bool is_long_silent(Id router) const;
 
  private:
   struct Peer {
@@ -32,6 +34,7 @@ class LogPeers {
     MonoTime asked;
     MonoTime due = MonoTime::min();
     Duration rest{};
+    int missed_visits = 0;  ///< In a row.
     bool was_asked = false;
     bool was_heard = false;
   };

@@ -1,5 +1,7 @@
 #include "as_run/volume.h"
 
+#include "show/seats.h"
+
 namespace framelock {
 
 RowRuns Volume::gaps(const RowRuns& held) const {
@@ -37,25 +39,26 @@ ShowTime kept_from(const Show& show, const Volume& volume, ShowTime now) {
   return volume.is_inherited && !show.is_as_run_life_set ? ShowTime() : day_of(now - show.as_run_life);
 }
 
-std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router, Id beside) {
+std::map<std::string, const Volume*> newest_volumes(const Volumes& volumes) {
   std::map<std::string, const Volume*> newest;
   for (const auto& [id, volume] : volumes) {
     const Volume*& last = newest[volume.production];
     if (last == nullptr || volume.last_heard_of() > last->last_heard_of()) last = &volume;
   }
+  return newest;
+}
+
+std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router) {
+  std::map<std::string, const Volume*> newest = newest_volumes(volumes);
   std::set<std::string> kept;
-  bool work_together = false;
   for (const auto& [id, production] : show.productions) {
     newest.erase(production.name);
-    if (std::ranges::count(production.routers, router) == 0) continue;
-    kept.insert(production.name);
-    work_together |= std::ranges::count(production.routers, beside) > 0;
+    if (is_among(production.routers, router) || is_among(production.wanted, router))
+      kept.insert(production.name);
   }
+  const bool has_catalogue = is_among(show.catalogue, router) || is_among(show.wanted_catalogue, router);
   for (const auto& [name, volume] : newest) {
-    const auto stands_for = [&](Id last) {
-      return last == router || (work_together && !show.nodes.contains(last));
-    };
-    if (std::ranges::any_of(volume->routers, stands_for)) kept.insert(name);
+    if (has_catalogue || is_among(volume->routers, router)) kept.insert(name);
   }
   return kept;
 }

@@ -47,9 +47,12 @@ struct LogIndex {
 /// The volume's rows before this time are too old to be kept.
 ShowTime kept_from(const Show& show, const Volume& volume, ShowTime now);
 
-/// The productions whose logs that router keeps: those that it holds, and those that it was the last to hold.
-/// If one of the last three has left the show, a router that works `beside` another keeps the log too.
-std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router, Id beside);
+/// By production, the one that was last heard of.
+std::map<std::string, const Volume*> newest_volumes(const Volumes& volumes);
+
+/// The productions whose logs that router keeps: those that it holds or is to hold. The log of one that has
+/// left the show is kept by its last routers, and by the catalogue's, with which it moves.
+std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router);
 
 /// Whether the routers that are not among `heard` could have a log of that production that these know nothing
 /// of.

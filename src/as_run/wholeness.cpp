@@ -11,7 +11,9 @@ constexpr Duration kUpToDateWithin = 2s;
 ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
   ShowTime end = volume.over_by.value_or(kEndOfTime);
   const VolumeHead* next_of_its_root = nullptr;
+  bool is_continued = false;
   for (const auto& [id, later] : volumes) {
+    is_continued |= later.head.previous == volume.head.id;
     if (later.production != volume.production || later.head.started <= volume.head.started ||
         later.head.wind_back)
       continue;
@@ -21,7 +23,9 @@ ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
       next_of_its_root = &later.head;
   }
   // A generation that the schedule has passed over answered nothing, unless it took an order to pass it.
-  return next_of_its_root != nullptr && next_of_its_root->previous != kUnknownVolume ? ShowTime() : end;
+  const bool was_passed_over =
+      !is_continued && next_of_its_root != nullptr && next_of_its_root->previous != kUnknownVolume;
+  return was_passed_over ? ShowTime() : end;
 }
 
 /// An order does not know the last volume, but its number tells the era that had it.
@@ -85,9 +89,12 @@ class Testimony {
     return !volumes_.contains(seen.head.id) && meets(seen, {{}, latest_end(volumes_, seen)});
   }
 
-  /// A production that leaves the show together with its routers takes its log with it.
+  /// A production that leaves the show together with its routers takes its log with it. If they saw it end,
+  /// they stayed for longer, and its log is still owed.
   bool has_left(const Volume& volume) const {
+    const Volume* const* last = lookup(newest_, volume.production);
     return lookup_named(show_.productions, volume.production) == nullptr &&
+           (last == nullptr || !(*last)->has_ended) &&
            std::ranges::none_of(volume.routers, [&](Id router) { return show_.nodes.contains(router); });
   }
 
@@ -110,6 +117,7 @@ class Testimony {
   ShowTime asked_;
   const IndexByRouter& answers_;
   Volumes volumes_;
+  std::map<std::string, const Volume*> newest_ = newest_volumes(volumes_);
   TimeSpan searched_;
 };
 

@@ -82,7 +82,7 @@ bool Productions::takes_part(MonoTime now, Id schedule) {
 void Productions::add_members(MonoTime now) {
   if (node_.show().version == 0) return;
   if (!keeper_ && takes_part(now, catalogue::kId) && node_.versions().newest().number != 0) {
-    keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, now);
+    keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, as_run_, now);
     keeper_at_ = MonoTime::min();
     keeper_->member().on_show(now);
   }

@@ -183,9 +183,9 @@ void Usher::review(MonoTime now, const std::function<std::string()>& what_it_lac
   std::vector<Id> to_come(wanted_.begin(), wanted_.end());
   std::erase_if(to_come, std::bind_front(is_among, held_for));
   if (!to_come.empty()) {
-    // Only the silent seat can then change hands, which takes nothing away.
+    // Only the silent seat can then change hands. That costs no frame, but its router may have the log.
     std::string wait = is_silent ? "" : what_a_move_awaits(now);
-    if (!is_silent && wait.empty()) wait = what_it_lacks();
+    if (wait.empty()) wait = what_it_lacks();
     call_wanted(now, to_come, wait);
   }
   waits_since_ = to_come.empty() ? kNever : std::clamp(waits_since_, unsettled_at_, now);

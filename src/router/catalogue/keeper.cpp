@@ -6,8 +6,10 @@
 
 namespace framelock {
 
-CatalogueKeeper::CatalogueKeeper(Node& node, schedule::Store& store, MonoTime now)
-    : node_(node), member_(node, store, now, [this] { return entries(); }), candidates_(node, store, now) {}
+CatalogueKeeper::CatalogueKeeper(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now)
+    : node_(node),
+      member_(node, store, log, now, [this] { return entries(); }),
+      candidates_(node, store, now) {}
 
 bool CatalogueKeeper::is_current(MonoTime now) const {
   return member_.is_settled(now) && node_.versions().published_number() == member_.state().version;

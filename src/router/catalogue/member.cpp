@@ -1,5 +1,6 @@
 #include "router/catalogue/member.h"
 
+#include "as_run/log.h"
 #include "node/versions.h"
 #include "router/member_wiring.h"
 
@@ -13,9 +14,11 @@ constexpr Duration kAlarmAfter = 5s;
 
 }  // namespace
 
-CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, MonoTime now, Entries entries)
+CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now,
+                                 Entries entries)
     : node_(node),
       records_(store),
+      log_(log),
       entries_(std::move(entries)),
       member_(setup_of_member(node, catalogue::kId, catalogue::kRate,
                               [this](FrameNumber tick) { return batch_for(tick); }),
@@ -42,7 +45,8 @@ MonoTime CatalogueMember::poll(MonoTime now) {
   if (saver_.take_finished()) member_.saved();
   schedule::Conditions conditions = usher_.conditions(now, [&]() -> std::string {
     const bool has_version = is_settled(now) && node_.versions().published_number() == state().version;
-    return has_version ? "" : node_.self().name + " lacks the newest version";
+    if (!has_version) return node_.self().name + " lacks the newest version";
+    return log_.has_past_logs() ? "" : node_.self().name + " lacks part of a past production's as-run log";
   });
   conditions.lead = kLead;
   schedule::Effects effects = member_.poll(now, conditions);

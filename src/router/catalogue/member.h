@@ -6,6 +6,8 @@
 
 namespace framelock {
 
+class AsRunLog;
+
 /// Joins the catalogue's Member to the router's links, disk and clock.
 class CatalogueMember {
  public:
@@ -13,7 +15,7 @@ class CatalogueMember {
 
   /// `entries` gives what this router has for the catalogue. It is asked again once those have had their
   /// chance.
-  CatalogueMember(Node& node, schedule::Store& store, MonoTime now, Entries entries);
+  CatalogueMember(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now, Entries entries);
 
   void on_show(MonoTime now);
   Usher& usher() { return usher_; }
@@ -39,6 +41,7 @@ class CatalogueMember {
 
   Node& node_;
   Records& records_;
+  const AsRunLog& log_;
   Entries entries_;
   schedule::Member member_;
   Saver saver_;
