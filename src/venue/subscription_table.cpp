@@ -74,8 +74,11 @@ void SubscriptionTable::note_load(MonoTime now, std::vector<WorkerLoad> workers,
     return claim.is_sent && claim.rank.priority != Priority::kOnAir;
   };
   if (lost > 0 && std::ranges::none_of(claims(), is_idle_and_sent)) air_lost_ += lost * period;
+  const bool has_twin =
+      node_.show().twin_of(node_.self().id) && !twin_.standing(now, node_.timebase()).is_ailing;
   // Frames that a worker has been given stay with it until they are too late.
-  admission_.update(now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims(); }});
+  admission_.update(
+      now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims(); }, has_twin ? 1 : 0});
 }
 
 std::vector<FlowClaim> SubscriptionTable::claims() const {
@@ -356,21 +359,6 @@ std::vector<Id> SubscriptionTable::subscribers_of(const NodeConfig& subscriber,
   return routers_at(node_.show(), *production, subscriber.site);
 }
 
-/// Only a frame on air is asked for again. Small frames have too few bytes to be worth the asking, and twins
-/// each need all their parity for the other's failure.
-bool SubscriptionTable::counts_on_resends(const Request& request) const {
-  const Show& show = node_.show();
-  const auto& [subscriber, subscription] = request;
-  const Flow& flow = show.flows.at(subscription.flow);
-  const Hub& hub = hubs_.at(subscriber->site);
-  return subscription.priority == Priority::kOnAir && subscriber->role == Role::kRouter &&
-         show.protection == Protection::kCoded && usual_shape(show, flow).rows_in_a_run() == 1 &&
-         !show.twin_of(node_.self().id) && node_.self().site != subscriber->site &&
-         hub.controller.has_room_to_spare() && !hub.has_limits &&
-         leaves_time_for_two_resends(show.rate, usual_ways(show, flow.site, subscriber->site),
-                                     subscription.delay - flow.intake);
-}
-
 /// A copy is spread over all the routers that want it, so that each gets a share straight from the venue.
 std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& request,
                                                const Audience& audience) {
@@ -386,10 +374,7 @@ std::vector<Id> SubscriptionTable::holders_for(MonoTime now, const Request& requ
                        [&](Id router) { return audience.nodes.contains(router) && is_in_reach(router); });
   // One router alone has nobody to outlive it. Otherwise three share the risk, and the load of carrying.
   if (holders.size() != 1 || audience.is_carried || !is_up(holders.front())) {
-    // A first replica or two hold none of a thin copy, and no other should hold more than a path carries.
-    const std::size_t wanted =
-        std::max<std::size_t>(kLeastHolders, counts_on_resends(request) ? node_.show().paths + 2 : 0);
-    for (std::size_t i = 0; i < routers.size() && holders.size() < wanted; ++i) {
+    for (std::size_t i = 0; i < routers.size() && holders.size() < kLeastHolders; ++i) {
       const Id spare = routers[(i + static_cast<std::uint32_t>(request.subscription.flow)) % routers.size()];
       if (!audience.nodes.contains(spare) && is_in_reach(spare)) holders.push_back(spare);
     }
@@ -410,9 +395,6 @@ SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, con
   // A production's only router in a hub is the first for that hub's receivers.
   order.route.first_replica = order.subscribers.size() == 1 ? subscriber->id : subscription.first_replica;
   const Peers reached = order.route.peers();
-  const bool may_be_thin =
-      reached.size() == 1 || reached.size() > std::min<std::size_t>(kLeastHolders, order.route.paths());
-  order.route.counts_on_resends = may_be_thin && counts_on_resends(request);
   std::erase_if(order.subscribers, [&](Id node) { return std::ranges::count(reached, node) == 0; });
   // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
   const Flow& flow = node_.show().flows.at(subscription.flow);
