@@ -83,6 +83,7 @@ void AsRunLog::end_left_volumes() {
 }
 
 std::vector<Wanted> AsRunLog::wanted(const Holdings& own) const {
+  if (peers_.indexes().empty()) return {};
   std::vector<Wanted> wanted;
   const std::set<std::string> kept = kept_by(*show_, volumes_.all(), node_.self().id);
   for (const auto& [router, index] : peers_.indexes()) {

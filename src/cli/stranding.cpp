@@ -18,6 +18,7 @@ constexpr Duration kCataloguePatience = 8s;
 struct Roll {
   std::set<std::string> answering;
   std::map<std::string, std::set<std::string>> silent_seats;  ///< By schedule.
+  std::map<std::string, std::set<std::string>> answering_seats;
 };
 
 Roll call_roll(const DeskClient& desk) {
@@ -29,10 +30,23 @@ Roll call_roll(const DeskClient& desk) {
   for (const json& node : status.at("nodes")) {
     for (const json& seat : node.at("metrics")) {
       const std::string router = seat.at("labels").at("router");
-      if (!roll.answering.contains(router)) roll.silent_seats[seat["labels"].at("production")].insert(router);
+      auto& seats = roll.answering.contains(router) ? roll.answering_seats : roll.silent_seats;
+      seats[seat["labels"].at("production")].insert(router);
     }
   }
   return roll;
+}
+
+std::string describe_loss(const std::string& production, const std::set<std::string>& silent,
+                          const std::set<std::string>& removed) {
+  std::vector<std::string> holders;
+  if (!silent.empty()) holders.push_back(fmt::format("{}, which do not answer", fmt::join(silent, ", ")));
+  if (!removed.empty())
+    holders.push_back(fmt::format("{}, which the file removes", fmt::join(removed, ", ")));
+  return fmt::format(
+      "{} is held by {}, so it moves only by an order, which {}{}", production,
+      fmt::join(holders, ", and by "), loss_by_order(silent.size() + removed.size()),
+      removed.empty() ? "" : "; to keep a router's schedule and as-run log, remove it only after the move");
 }
 
 }  // namespace
@@ -54,7 +68,7 @@ bool does_catalogue_wait(const DeskClient& desk) {
   return false;
 }
 
-Stranding find_stranding(const DeskClient& desk, const Show& next) {
+Stranding find_stranding(const DeskClient& desk, const Show& running, const Show& next) {
   Roll roll = call_roll(desk);
   const auto answers = [&](Id router) { return roll.answering.contains(next.name_of(router)); };
   Stranding stranding;
@@ -63,11 +77,15 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
     const Production& production = next.productions.at(id);
     std::ranges::copy_if(production.wanted, std::back_inserter(others), answers);
     const std::set<std::string>& silent = roll.silent_seats[production.name];
-    if (silent.size() < 2 || std::ranges::count_if(production.wanted, answers) < 2) continue;
+    // These stop as they get the version, which is before the order.
+    std::set<std::string> removed = roll.answering_seats[production.name];
+    std::erase_if(removed, [&](const std::string& name) {
+      const NodeConfig* router = lookup_named(running.nodes, name);
+      return router == nullptr || next.nodes.contains(router->id);
+    });
+    if (silent.size() + removed.size() < 2 || std::ranges::count_if(production.wanted, answers) < 2) continue;
     stranding.productions.push_back(production.name);
-    stranding.losses.push_back(
-        fmt::format("{} is held by {}, which do not answer, so it moves only by an order, which {}",
-                    production.name, fmt::join(silent, ", "), loss_by_order(silent.size())));
+    stranding.losses.push_back(describe_loss(production.name, silent, removed));
   }
   const std::set<std::string>& silent = roll.silent_seats[std::string(catalogue::kName)];
   // Its routers may answer and still wait, as when the power has failed in the middle of an earlier order.

@@ -77,7 +77,9 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
     if (was == nullptr || was->key() != node.key()) load_bundle(*to, node);
   }
 
-  next.file.approval = {.follows = in_force.number, .is_off_air = options.is_off_air, .by = options.by};
+  // Only a node that starts can know that the show was stopped. Under `apply --restart` it is on air.
+  next.file.approval = {
+      .follows = in_force.number, .is_off_air = options.is_off_air && options.is_reload, .by = options.by};
   next.file.approval.orders_catalogue = options.orders_catalogue;
   next.file.approval.is_forced = options.force;
   if (!options.force) next.file.approval.asked = productions_to_ask(*from, *to);

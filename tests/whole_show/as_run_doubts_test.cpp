@@ -385,6 +385,10 @@ class PastProduction : public testing::Test {
                    .action = Take{{{id_of("early/out1"), {id_of("v1/cam2")}}}}});
     studio.world.run_for(3s);
   }
+  void lose_the_catalogues_copies() {
+    for (const Id router : without->catalogue)
+      studio.cluster.disk(router).lose_day(day_of(studio.world.now()));
+  }
   void kill_its_routers() {
     for (const Id router : early.routers) kill(studio, studio.show->name_of(router));
   }
@@ -399,6 +403,7 @@ TEST_F(PastProduction, IsMissedWhileItsRoutersAreOffEvenByRoutersOnNewDisks) {
   reload(studio, without);
   expect_whole(studio, 1);
   kill_its_routers();
+  lose_the_catalogues_copies();
   for (const Id router : without->productions.at(kHome).routers)
     replace_disk(studio, without->name_of(router), without);
   expect_doubted(studio, "early");
@@ -409,6 +414,7 @@ TEST_F(PastProduction, IsMissedWhereAllItsRoutersHaveLostRows) {
   const ShowTime lost = fetch(studio, {}).cuts.at(0).time;
   reload(studio, without);
   kill_its_routers();
+  lose_the_catalogues_copies();
   for (const Id router : early.routers) {
     studio.cluster.disk(router).contents.log = {};
     start(studio, without->name_of(router), without);

@@ -126,7 +126,7 @@ TEST_F(LogInAMove, OfAPastProductionIsMissedIfItsRoutersLeaveBeforeItIsCopied) {
 }
 
 TEST_F(LogInAMove, IsMissedByARouterThatKnowsOfTheNextVolumeButNotWhereTheLastEnded) {
-  studio.world.run_for(8s);  // a/r4 has just asked after the log, and next does so in half a minute.
+  studio.world.run_for(15s);  // a/r4 has just asked after the log, and next does so in half a minute.
   stop(studio, {"a/r3"});
   cut("home", 2);
   const ShowTime until = studio.world.now();

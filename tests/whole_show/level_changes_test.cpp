@@ -117,6 +117,42 @@ TEST_F(Levels, OneThatIsBrokenAwayCannotMoveChangeOrGoOnAirOrOff) {
   EXPECT_THAT(on_air(), ElementsAre(id_of("v1/cam1"), kVoice, kFollow, kFollow));
 }
 
+/// The first level follows its picture, and a fifth camera has the sound that is given.
+class FollowedSound : public Levels {
+ protected:
+  FollowedSound() {
+    EXPECT_EQ(apply_text(studio, with_sound(kFollows), Insistence::kForce).result, ApplyResult::kApplied);
+  }
+  std::string with_sound(const std::string& sound) const {
+    return replaced(with({kFollows}), "cameras = [",
+                    fmt::format("camera = [{{ name = \"cam5\", sound = {} }}]\ncameras = [", sound));
+  }
+  const std::string unfit = with_sound(R"({ format = "L24/48000/8" })");
+};
+
+TEST_F(FollowedSound, CannotCeaseToFitOnAirOrOnPreview) {
+  ASSERT_EQ(studio.press(Preview{to(5)}).result, Result::kAck);
+  EXPECT_THAT(apply_text(studio, unfit).objections, ElementsAre(HasSubstr("v1/cam5/sound is on preview")));
+  const FrameNumber frame = book(studio, to(5), 2s);
+  studio.shown(frame);
+  EXPECT_THAT(apply_text(studio, unfit).objections, testing::Contains(HasSubstr("v1/cam5/sound is on air")));
+}
+
+TEST_F(FollowedSound, IsNeverBothBookedAndTakenAway) {
+  int refusals = 0;
+  for (Duration lag = 0ms; lag < 600ms && refusals == 0; lag += 30ms) {
+    const auto answer = begin_apply(studio, unfit);
+    studio.world.run_for(lag);
+    const FrameNumber frame = studio.leaving_in(1h);
+    const Reason reason = studio.press(Take{to(5), frame, frame, true}).reason;
+    ASSERT_NE(reason == Reason::kNone, await(studio, answer).result == ApplyResult::kApplied) << to_ms(lag);
+    refusals += reason == Reason::kLeaving ? 1 : 0;
+    studio.press(CancelAt{frame});
+    studio.world.run_for(1s);
+  }
+  EXPECT_EQ(refusals, 1);
+}
+
 TEST_F(Levels, AShuffleThatIsOnAirCanChangeButNotGoOrCeaseToFit) {
   const auto change_shuffle = [&](std::string_view channels) {
     const std::string shuffle = fmt::format(R"(shuffle = {{ name = "mono", channels = [{}] }})", channels);

@@ -16,6 +16,23 @@ bool fits(const Show& show, const Output& output, std::size_t level, Id source) 
          !check_sources(show, show.productions.at(output.production), output, only(level, source, levels));
 }
 
+/// Each sound or named shuffle that the level takes, and whether all that it takes of it fits.
+std::map<Id, bool> carried_on(const Show& show, const Output& output, const Sources& sources,
+                              std::size_t level) {
+  const Heard heard = heard_on(show, output, sources, level);
+  const std::vector<ChannelPick> picks = picks_on(show, output, sources, level);
+  const Id own = sound_on(show, output, sources, level);
+  std::map<Id, bool> carried;
+  if (const Shuffle* shuffle = lookup(show.shuffles, own); shuffle == nullptr || !shuffle->is_of_a_level)
+    carried[own] = heard.source == own;
+  for (std::size_t channel = 0; channel < picks.size(); ++channel) {
+    const Id sound = picks[channel].sound;
+    carried.try_emplace(sound, true).first->second &= heard.picks.at(channel).sound == sound;
+  }
+  carried.erase(Id{});
+  return carried;
+}
+
 /// One output's change from a show to the next.
 class OutputChange {
  public:
@@ -28,9 +45,16 @@ class OutputChange {
 
   bool ends_output() const { return output_ == nullptr; }
 
-  /// Why the next show cannot have these on its levels. One that a forced file has taken is as good as gone.
-  /// `how` is such as "on air".
+  /// Why the next show cannot air all that these bring to its levels. `how` is such as "on air".
   void object_to(const Sources& sources, std::string_view how, std::vector<std::string>& objections) const {
+    const std::size_t before = objections.size();
+    object_to_named(sources, how, objections);
+    if (objections.size() == before) object_to_followed(with_following(sources), how, objections);
+  }
+
+  /// Only for the sources that they name. One that a forced file has taken is as good as gone.
+  void object_to_named(const Sources& sources, std::string_view how,
+                       std::vector<std::string>& objections) const {
     for (std::size_t level = 0; level < sources.size(); ++level) {
       const Id source = sources[level];
       if (!is_named(sources, level) || source == kFollow) continue;
@@ -44,22 +68,6 @@ class OutputChange {
     }
   }
 
-  /// Likewise for the sounds that its levels carry by following, or through a shuffle.
-  void object_to_followed(const Sources& sources, std::string_view how,
-                          std::vector<std::string>& objections) const {
-    for (std::size_t level = 0; level < was_.sound.size(); ++level) {
-      std::set<Id> sounds = sounds_in(picks_on(running_, was_, sources, level));
-      if (sound_entry(was_, sources, level, kFollow) == kFollow)
-        sounds.insert(sound_on(running_, was_, sources, level));
-      for (const Id sound : sounds) {
-        const Shuffle* shuffle = lookup(running_.shuffles, sound);
-        if (sound != Id{} && (shuffle == nullptr || !shuffle->is_of_a_level) &&
-            !may_use(next_, next_.productions.at(was_.production), sound))
-          objections.push_back(removal_refusal(running_, next_, was_, sound, how));
-      }
-    }
-  }
-
   /// Of the breakaways among them, which outlast a stop of the show as a booking does.
   Sources on_ending_levels(Sources sources) const {
     for (std::size_t level = 0; level < sources.size(); ++level) {
@@ -69,6 +77,33 @@ class OutputChange {
   }
 
  private:
+  /// A command that names only a picture brings the sounds that follow it.
+  Sources with_following(Sources sources) const {
+    sources.resize(was_.initial.size() + was_.sound.size(), kNotNamed);
+    for (std::size_t place = was_.initial.size(); const SoundLevel& level : was_.sound) {
+      if (!is_named(sources, place) && level.follow != Follow::kNothing && is_named(sources, level.layer))
+        sources[place] = kFollow;
+      ++place;
+    }
+    return sources;
+  }
+
+  /// For the sounds that its levels carry by following, or through a shuffle.
+  void object_to_followed(const Sources& sources, std::string_view how,
+                          std::vector<std::string>& objections) const {
+    for (std::size_t level = 0; level < was_.sound.size(); ++level) {
+      if (!is_named(sources, was_.initial.size() + level)) continue;
+      const auto afterwards =
+          level < output_->sound.size() ? carried_on(next_, *output_, sources, level) : std::map<Id, bool>();
+      for (const auto& [sound, does_fit] : carried_on(running_, was_, sources, level)) {
+        const bool* will_fit = lookup(afterwards, sound);
+        if (!may_use(next_, next_.productions.at(was_.production), sound) ||
+            (does_fit && will_fit != nullptr && !*will_fit))
+          objections.push_back(removal_refusal(running_, next_, was_, sound, how));
+      }
+    }
+  }
+
   bool ends_level(std::size_t level) const {
     return level >= was_.initial.size() && !is_same_level(before_, after_, level - was_.initial.size());
   }
@@ -113,12 +148,10 @@ void object_to_change(const OutputChange& change, const OutputState& held, Frame
     const auto& [frame, cut] = *at;
     if (frame >= from && cut.is_booking()) {
       change.object_to(cut.on_its_levels(cut.cameras), booking_of(frame, cut), objections);
-      change.object_to_followed(cut.on_its_levels(cut.cameras), booking_of(frame, cut), objections);
     } else if (is_off_air) {
-      change.object_to(change.on_ending_levels(cut.cameras), "on air", objections);
+      change.object_to_named(change.on_ending_levels(cut.cameras), "on air", objections);
     } else {
       change.object_to(cut.cameras, "on air", objections);
-      change.object_to_followed(cut.cameras, "on air", objections);
     }
   }
   if (!is_off_air) change.object_to(held.preview(), "on preview", objections);
