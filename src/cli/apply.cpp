@@ -239,8 +239,7 @@ bool changes_only_own_settings(const Change& change, const NodeConfig& node,
 void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   const Version in_force = fetch_version(desk);
   const Stranding stranding = find_stranding(
-      desk, *read_show(in_force, {options.file}),
-      *read_show({.file = pack_show_without_stills(options.file, &in_force.file)}, {options.file}));
+      desk, *read_show({.file = pack_show_without_stills(options.file, &in_force.file)}, {options.file}));
   const bool leaves_dead_hub = stranding.catalogue && !stranding.productions.empty();
   options.is_order |= options.force && leaves_dead_hub;
   if (in_force.proposed && !options.is_order)

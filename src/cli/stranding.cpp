@@ -68,7 +68,7 @@ bool does_catalogue_wait(const DeskClient& desk) {
   return false;
 }
 
-Stranding find_stranding(const DeskClient& desk, const Show& running, const Show& next) {
+Stranding find_stranding(const DeskClient& desk, const Show& next) {
   Roll roll = call_roll(desk);
   const auto answers = [&](Id router) { return roll.answering.contains(next.name_of(router)); };
   Stranding stranding;
@@ -80,8 +80,7 @@ Stranding find_stranding(const DeskClient& desk, const Show& running, const Show
     // These stop as they get the version, which is before the order.
     std::set<std::string> removed = roll.answering_seats[production.name];
     std::erase_if(removed, [&](const std::string& name) {
-      const NodeConfig* router = lookup_named(running.nodes, name);
-      return router == nullptr || next.nodes.contains(router->id);
+      return lookup_named(next.nodes, name) != nullptr || next.nodes.contains(id_of(name));
     });
     if (silent.size() + removed.size() < 2 || std::ranges::count_if(production.wanted, answers) < 2) continue;
     stranding.productions.push_back(production.name);

@@ -20,6 +20,6 @@ struct Stranding {
 bool does_catalogue_wait(const DeskClient& desk);
 
 /// Asks the desk who has the seats, and who answers.
-Stranding find_stranding(const DeskClient& desk, const Show& running, const Show& next);
+Stranding find_stranding(const DeskClient& desk, const Show& next);
 
 }  // namespace framelock

@@ -404,8 +404,15 @@ TEST_F(PastProduction, IsMissedWhileItsRoutersAreOffEvenByRoutersOnNewDisks) {
   expect_whole(studio, 1);
   kill_its_routers();
   lose_the_catalogues_copies();
-  for (const Id router : without->productions.at(kHome).routers)
-    replace_disk(studio, without->name_of(router), without);
+  for (const Id router : without->productions.at(kHome).routers) {
+    const std::string name = without->name_of(router);
+    kill(studio, name);
+    disk_of(studio, name).contents = {};
+    start(studio, name, without);
+    studio.world.run_for(10s);
+    EXPECT_EQ(metric(studio, name, "schedule_votes"), 1);
+    EXPECT_EQ(metric(studio, name, "as_run_copying"), 1) << "it has the catalogue, and lacks that log";
+  }
   expect_doubted(studio, "early");
   expect_whole(studio, 0, {{.productions = {"home"}}});
 }

@@ -126,12 +126,13 @@ TEST_F(LogInAMove, OfAPastProductionIsMissedIfItsRoutersLeaveBeforeItIsCopied) {
 }
 
 TEST_F(LogInAMove, IsMissedByARouterThatKnowsOfTheNextVolumeButNotWhereTheLastEnded) {
-  studio.world.run_for(15s);  // a/r4 has just asked after the log, and next does so in half a minute.
+  stop(studio, kNew);
   stop(studio, {"a/r3"});
   cut("home", 2);
   const ShowTime until = studio.world.now();
   restart(studio, {"a/r1", "a/r2"});
-  studio.world.run_for(40s);
+  start(studio, kNew);
+  studio.world.run_for(15s);
   ASSERT_THAT(logged(until), Optional(cuts));
   stop(studio, {"a/r1", "a/r2"});
   start(studio, {"a/r3"});
