@@ -138,11 +138,12 @@ void AsRunDay::save_holdings(ShowTime hour) {
       .step();
 }
 
-void AsRunDay::remove(VolumeId volume, ShowTime from, ShowTime until) {
+void AsRunDay::remove(VolumeId volume, AsRunPlace first, AsRunPlace last) {
   database_.begin();
-  database_.execute(fmt::format("DELETE FROM rows WHERE at >= {} AND at < {} AND {}", (from - start_).count(),
-                                (until - start_).count(), is_in(volume)));
-  for (auto hour = hours_.lower_bound(hour_of(from)); hour != hours_.end() && hour->first < until; ++hour) {
+  database_.execute(fmt::format("DELETE FROM rows WHERE (at, output_id) BETWEEN ({}, {}) AND ({}, {}) AND {}",
+                                (first.first - start_).count(), number_of(first.second),
+                                (last.first - start_).count(), number_of(last.second), is_in(volume)));
+  for (auto hour = hours_.lower_bound(hour_of(first.first)); hour != hours_.upper_bound(last.first); ++hour) {
     hour->second = count(hour->first);
     save_holdings(hour->first);
   }

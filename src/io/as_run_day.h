@@ -21,8 +21,8 @@ class AsRunDay {
   std::uint64_t read(AsRunQuery query, AsRunPage& page);
   /// Adds to `rows`, until they are kMaxAsRunPage.
   void read_range(const RowRange& range, std::vector<AsRun>& rows);
-  /// Removes the volume's rows from the first time up to the second.
-  void remove(VolumeId volume, ShowTime from, ShowTime until);
+  /// Removes the volume's rows from the first place to the last, both included.
+  void remove(VolumeId volume, AsRunPlace first, AsRunPlace last);
   /// Reads an hour's rows, and throws CorruptStore unless they are those that were added.
   void verify(ShowTime hour);
   /// The same for every hour, and for the file's own structure.

@@ -152,13 +152,14 @@ void AsRunFolder::refile(VolumeId volume, const WindBack& wind_back) {
       return !row.is_ahead_of(wind_back) || day_of(row.time) != day_of(rows.front().time);
     });
     if (rows.empty()) return;
-    const ShowTime from = rows.back().time;
-    const ShowTime until = rows.front().time + 1ns;
+    const AsRunPlace first = rows.back().place();
+    const AsRunPlace last = rows.front().place();
+    const ShowTime day = day_of(first.first);
     for (AsRun& row : rows) row.file_before(wind_back);
     add(std::move(rows));
-    use(day_of(from), [&](AsRunDay& file) {
-      file.remove(volume, from, until);
-      note(day_of(from), file.holdings());
+    use(day, [&](AsRunDay& file) {
+      file.remove(volume, first, last);
+      note(day, file.holdings());
     });
     ++losses_;
   }

@@ -187,6 +187,17 @@ TEST_F(AsRunFolderTest, RowsThatAreDatedAheadAreFiledBeforeTheWindBackInTheirOrd
   for (int hour = 0; hour < 3 * 24; ++hour) folder->scrub();
 }
 
+TEST_F(AsRunFolderTest, ASalvoThatIsDatedAheadIsFiledWholeThoughAPageEndsWithinIt) {
+  std::vector<AsRun> rows;
+  for (int salvo = 0; salvo < 700; ++salvo) {
+    for (const char* output : {"home/out1", "home/out2", "home/out3"})
+      rows.push_back(cut_at(kMidnight + 2h + salvo * 1s, output));
+  }
+  add(rows);
+  folder->refile(VolumeId{1}, {kMidnight + 10min, kMidnight + 10min - 1ms});
+  EXPECT_EQ(read().size(), rows.size());
+}
+
 TEST_F(AsRunFolderTest, ADayThatIsDeletedWhileTheRouterRunsCountsAsLost) {
   add({cut_at(kMidnight - 24h), cut_at(kMidnight - 1s), cut_at(kMidnight)});
   reopen();

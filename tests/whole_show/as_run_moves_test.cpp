@@ -130,6 +130,7 @@ TEST_F(LogInAMove, IsMissedByARouterThatKnowsOfTheNextVolumeButNotWhereTheLastEn
   stop(studio, {"a/r3"});
   cut("home", 2);
   const ShowTime until = studio.world.now();
+  studio.world.run_for(3s);
   restart(studio, {"a/r1", "a/r2"});
   start(studio, kNew);
   studio.world.run_for(15s);
