@@ -180,14 +180,24 @@ void found_another(const ApplyOptions& options, const Show& show, const ShowKey&
       refuse({"that is not its name"}, "");
   }
   fmt::print(
-      "This is now show {}. Hand out the bundles in {}, run `framelock reset` at each router, and restart "
-      "every "
-      "node. Then run `framelock apply --new` again, which a show in one folder does not need.\n",
+      "This is now show {}. Stop every node, hand out the bundles in {}, run `framelock reset` at each "
+      "router, and "
+      "start every node. Then run `framelock apply --new` again, which a show in one folder does not need.\n",
       to_string(become_another_show(show).id), show.secrets.string());
 }
 
+/// A folder that was copied before the founding has no note of it.
+bool was_founded_elsewhere(const DeskClient& desk, const Show& show, const ShowKey& key) try {
+  if (is_being_founded(show.secrets)) return false;
+  const Version version = fetch_version(desk);
+  return version.show == key.id && version.number > 0;
+} catch (const std::exception&) {
+  return false;  // The desk has no version, or the founding will say what is wrong with it.
+}
+
 void found(const ApplyOptions& options, const DeskClient& desk, const Show& show, const ShowKey& key) {
-  if (is_founded(show.secrets)) return found_another(options, show, key);
+  if (is_founded(show.secrets) || was_founded_elsewhere(desk, show, key))
+    return found_another(options, show, key);
   check_stills(show, nullptr);
   fmt::print("Founding \"{}\" as show {}, with {} nodes.\n", show.name, to_string(key.id), show.nodes.size());
   if (options.is_dry_run) return;
@@ -226,14 +236,24 @@ void confirm_unchanged(const ApplyOptions& options, const DeskClient& desk, cons
   fmt::print("Version {} has this file already.\n", file.approval.follows);
 }
 
-/// Whether the node need not restart if it keeps all that its machine may have of its own.
+/// Whether the node need not restart if it keeps all that its machine has of its own.
 bool changes_only_own_settings(const Change& change, const NodeConfig& node,
                                const std::filesystem::path& file) {
-  LocalValues own = local_values(*change.from, file, node.id);
-  std::erase_if(own, [](const auto& value) { return is_address_setting(value.first); });
   Show kept = *change.to;
-  lay_over(kept, {file, node.id, own});
+  lay_over(kept, {file, node.id, local_values(*change.from, file, node.id)});
   return !why_restart(*change.from, node, kept);
+}
+
+/// The nodes for which the file gives other settings of a machine's own than the one in force.
+std::vector<std::string> nodes_with_new_own_settings(const Change& change,
+                                                     const std::filesystem::path& file) {
+  std::vector<std::string> names;
+  for (const Id id : change.from->node_order) {
+    if (change.to->nodes.contains(id) &&
+        !values_that_differ(*change.to, {file, id, local_values(*change.from, file, id)}).empty())
+      names.push_back(change.to->name_of(id));
+  }
+  return names;
 }
 
 void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
@@ -274,21 +294,19 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
     lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
   std::vector<std::string> restarts;
-  std::vector<std::string> may_keep;
   for (const Id id : next.from->node_order) {
     const NodeConfig& node = next.from->nodes.at(id);
     const auto cause = next.to->nodes.contains(id) ? why_restart(*next.from, node, *next.to) : std::nullopt;
-    if (cause)
-      (changes_only_own_settings(next, node, options.file) ? may_keep : restarts).push_back(node.name);
+    if (cause && !changes_only_own_settings(next, node, options.file)) restarts.push_back(node.name);
     // The other two routers of each production carry on, so a router's restart costs no frame.
     if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);
   }
   if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
-  if (!may_keep.empty()) {
-    lines.push_back(
-        fmt::format("changes the own settings of {}, which may keep the old ones: edit each machine's copy "
-                    "too, and restart it",
-                    fmt::join(may_keep, ", ")));
+  if (const auto keepers = nodes_with_new_own_settings(next, options.file); !keepers.empty()) {
+    lines.push_back(fmt::format(
+        "changes the own settings of {}, which a node takes only from its machine's copy: edit that "
+        "too, and restart the node",
+        fmt::join(keepers, ", ")));
   }
   fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
              fmt::join(lines, "\n  "));

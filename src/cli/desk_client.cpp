@@ -84,15 +84,26 @@ void add_show_option(CLI::App& command, std::string& show_file) {
       ->capture_default_str();
 }
 
-ShowPtr show_in_use(const std::string& file) try { return load_show(file); } catch (const InputError& error) {
-  const std::optional<Version> last = newest_version_here(file);
+ShowPtr show_in_use(const std::string& file) try {
+  ShowPtr copy = load_show(file);
+  const auto is_in_copy = [&](const Home& home) { return copy->nodes.contains(home.node()); };
+  const ShowPtr last = std::ranges::all_of(Home::all_for(file), is_in_copy) ? nullptr : show_run_here(file);
+  if (!last) return copy;
+  // A node may have joined since the copy was made.
+  Show show = *copy;
+  for (const Id id : last->node_order) {
+    if (show.nodes.emplace(id, last->nodes.at(id)).second) show.node_order.push_back(id);
+  }
+  return std::make_shared<const Show>(std::move(show));
+} catch (const InputError& error) {
+  ShowPtr last = show_run_here(file);
   if (std::error_code missing; !last && std::filesystem::file_size(file, missing) == 0) {
     throw InputError(file +
                      " is empty, perhaps by a `>`, so it names no desk. Give --desk URL and --token-file");
   }
   if (!last) throw;
-  fmt::print(stderr, "Going by version {} of the show, since {}\n", last->number, error.what());
-  return read_show(*last, {file});
+  fmt::print(stderr, "Going by version {} of the show, since {}\n", last->version, error.what());
+  return last;
 }
 
 DeskClient::DeskClient(CLI::App& command) {

@@ -1,17 +1,13 @@
 // The commands that make a machine a node of a show, or of another one: join and reset.
-#include "node/join.h"
-
 #include <fmt/chrono.h>
-#include <poll.h>
 
-#include <cstring>
 #include <fstream>
 
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "cli/fetch_version.h"
 #include "io/record_folder.h"
 #include "io/store.h"
-#include "io/udp.h"
 #include "setup/home.h"
 #include "show/private_file.h"
 #include "show/secrets.h"
@@ -25,40 +21,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kJoinPatience = 5s;
-constexpr int kAskAgainMs = 300;
 
 struct JoinOptions {
   std::string address;
   fs::path bundle;
   std::string show_file;
 };
-
-Version fetch_version(const Address& router, const BundleFile& bundle) {
-  Session session = 0;
-  std::memcpy(&session, draw_secret().data(), sizeof session);
-  JoinClient client(bundle.node, bundle.bundle, session);
-  const UdpSocket socket(Address{.v6 = router.v6}, {.gro = false});
-  ReceiveSpace space;
-  for (MonoTime heard = real_platform().now(); real_platform().now() - heard < kJoinPatience;) {
-    const std::vector<Buffer> requests = client.requests();
-    for (const Buffer& request : requests) socket.send({kLan, router, request, request.size()});
-    pollfd waiting{socket.fd(), POLLIN};
-    for (std::size_t left = requests.size(); left > 0 && poll(&waiting, 1, kAskAgainMs) > 0;) {
-      socket.receive(space, [&](const Batch& batch, Duration /*age*/) {
-        if (client.hear(batch.bytes)) heard = real_platform().now();
-        left -= left > 0 ? 1 : 0;
-      });
-    }
-    if (client.is_unfounded())
-      throw InputError(router.to_string() +
-                       " has no version of the show yet; `framelock apply --new` founds it");
-    if (std::optional<Version> version = client.version()) return *std::move(version);
-  }
-  throw InputError(
-      fmt::format("{} does not answer; it must be the address of a router, whose version of the show has "
-                  "this bundle's node",
-                  router.to_string()));
-}
 
 void join(const JoinOptions& options) {
   Hosts hosts;
@@ -68,19 +36,14 @@ void join(const JoinOptions& options) {
   if (bundle.show.id == ShowId{})
     throw InputError(options.bundle.string() + ": names no show; `framelock secrets SHOW` makes a new one");
   const fs::path file = options.show_file;
-  const Version version = fetch_version(*router, bundle);
-  if (version.show != bundle.show.id) {
-    throw InputError(fmt::format("{} runs show {}, and {} is for show {}", options.address,
-                                 to_string(version.show), options.bundle.string(),
-                                 to_string(bundle.show.id)));
-  }
+  const Version version = fetch_version(*router, bundle, kJoinPatience);
   const ShowPtr show = read_show(version, {file});
   const NodeConfig* const node = lookup(show->nodes, bundle.node);
   if (node == nullptr)
     throw InputError(fmt::format("version {} of the show has dropped this node", version.number));
 
   // A file that is there may have this machine's own settings.
-  const bool has_file = fs::exists(file);
+  const bool has_file = fs::exists(file) && !fs::is_empty(file);
   const ShowPtr own = has_file ? load_show(file) : show;
   if (!has_file) {
     write_secret_file(file, version.file.text);
@@ -109,12 +72,15 @@ struct ResetOptions {
 };
 
 /// A store may be a link or a mount point, so it stays, and what is in it moves. The schedules go last, so
-/// that a store that is half reset is still seen to be another show's.
+/// that a store that is half reset is still seen to be another show's. Its copies of the tokens stay, for
+/// their withdrawals.
 fs::path set_aside(const fs::path& store) {
   fs::path aside = store / fmt::format("old-{:%Y%m%dT%H%M%S}", fmt::gmtime(std::time(nullptr)));
   std::multimap<bool, fs::path> files;
   for (const fs::path& file : fs::directory_iterator(store)) {
-    if (!file.filename().string().starts_with("old-")) files.emplace(file.filename() == kStoreFileName, file);
+    const std::string name = file.filename();
+    if (!name.starts_with("old-") && !name.starts_with("tokens-"))
+      files.emplace(file.filename() == kStoreFileName, file);
   }
   fs::create_directory(aside);
   for (const auto& [is_last, file] : files) fs::rename(file, aside / file.filename());
@@ -124,7 +90,7 @@ fs::path set_aside(const fs::path& store) {
 }
 
 void reset(const ResetOptions& options) {
-  const ShowPtr show = load_show(options.show_file);
+  const ShowPtr show = show_in_use(options.show_file);
   std::vector<const NodeConfig*> routers;
   for (const std::string& name : options.names) routers.push_back(&find_node(*show, name, Role::kRouter));
   for (const auto& [id, node] : show->nodes) {
@@ -132,8 +98,13 @@ void reset(const ResetOptions& options) {
   }
   int count = 0;
   for (const NodeConfig* router : routers) {
-    // One that runs on its store has found it to be this show's.
-    if (!has_store(*router) || is_locked(router->store)) continue;
+    if (!has_store(*router)) continue;
+    if (is_locked(router->store)) {
+      // One that runs as this show's router has found the store to be this show's.
+      if (Home(options.show_file, load_identity(*show, *router).id, router->id).is_in_use()) continue;
+      throw InputError(fmt::format("{} is in use by a router of another show; stop {} first",
+                                   router->store.string(), router->name));
+    }
     const auto version = saved_version(SqliteStore(router->store, real_platform(), *show));
     if (!version || version->show == load_identity(*show, *router).id) continue;
     fmt::print("{} had the store of show {}, which is now in {}\n", router->name, to_string(version->show),

@@ -129,6 +129,18 @@ Step run_receiver(NodeShow& show, const Platform& /*platform*/, const OpenProces
   return process->run(receiver, &historian, {&egress, &supervisor});
 }
 
+/// Drops a desk's records if they are another show's. Those of an earlier release name none, and stay.
+void claim_for_show(Records& records, ShowId show) {
+  const std::string record = "show";
+  const std::string id = to_string(show);
+  const Buffer owner(id.begin(), id.end());
+  const std::optional<Buffer> last = records.get(record);
+  if (last == owner) return;
+  for (const std::string& name : last ? records.names("as-run/") : std::vector<std::string>())
+    records.put(name, std::nullopt, {});
+  records.put(record, owner, {});
+}
+
 Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open) {
   // Left to itself, glibc raises this to the size of the longest answer so far, and then keeps such memory
   // for good.
@@ -137,6 +149,7 @@ Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open)
   Desk desk(process->setup(show.records()));
   const TokenKeeper tokens(desk, desk.tokens());
   RecordFolder records(process->config().store / "records");
+  claim_for_show(records, show.version().show);
   desk.log_witness().keep_in(records);
   Historian historian(desk, show.follows_crash(), show.home().folder());
   const ApiServer api(desk, historian, platform);

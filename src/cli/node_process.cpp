@@ -5,12 +5,14 @@
 #include <CLI/Error.hpp>
 #include <future>
 
+#include "cli/fetch_version.h"
 #include "cli/reload.h"
 #include "io/metrics_server.h"
 #include "io/side_thread.h"
 #include "node/versions.h"
 #include "proxy/content_monitor.h"
 #include "router/router.h"
+#include "show/address_kind.h"
 #include "show/input_error.h"
 #include "show/secrets.h"
 
@@ -19,6 +21,9 @@ namespace {
 
 /// Nodes may start in any order, so one that has no version says nothing of it at first.
 constexpr Duration kFirstVersionPatience = 5s;
+
+/// For a router that is asked for its version without a link.
+constexpr Duration kLookPatience = 600ms;
 
 /// A router waits this long for an edit to be applied at its start. Nothing on air may need the catalogue.
 constexpr Duration kEditPatience = 8s;
@@ -97,6 +102,9 @@ NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rt
     orders_.post(node.show().version);
     wake_main_thread();
   };
+  node.versions().why_unreadable = [origin = show_.own_file().path()](const ShowFile& file) {
+    return why_unreadable(file, origin);
+  };
   SideThread copier;
   node.versions().run_aside = std::bind_front(&SideThread::post, &copier);
   host_.start(node, [this](std::exception_ptr failure) {
@@ -144,6 +152,8 @@ NodeShow::Step NodeProcess::serve(Node& node) {
     if (signal == SIGHUP && step != Step::kNone) kill(getpid(), SIGHUP);  // The next run has it.
     if (signal == SIGHUP && step == Step::kNone) step = reread(node);
     if (step == Step::kNone) step = follow_names(node);
+    if (step == Step::kNone && !node.version() && platform().now() - started > kFirstVersionPatience)
+      step = look_for_own_address();
     if (step != Step::kNone) return step;
     ask_catalogue(node);
   }
@@ -162,10 +172,37 @@ NodeShow::Step NodeProcess::take_version(Node& node, const Version& version) {
 }
 
 NodeShow::Step NodeProcess::reread(Node& node) {
-  const Step step = show_.reread();
+  const auto is_heard_router = [&](const auto& peer) {
+    return peer.second.role == Role::kRouter && peer.first != config_.id && is_heard_there(node, peer.second);
+  };
+  const Step step = show_.reread(std::ranges::none_of(show_.show()->nodes, is_heard_router));
   if (step == Step::kReload) use_show(node);
   if (!reload_bundle(node)) return Step::kStartAfresh;
   return step == Step::kReload ? Step::kNone : step;
+}
+
+NodeShow::Step NodeProcess::look_for_own_address() try {
+  std::vector<Address> routers;
+  for (const auto& [id, peer] : show_.show()->nodes) {
+    if (peer.role != Role::kRouter || id == config_.id) continue;
+    for (std::size_t path = peer.site == config_.site ? kLan : kLan + 1; path < peer.paths.size(); ++path) {
+      if (!is_stand_in(peer.paths[path].address)) routers.push_back(peer.paths[path].address);
+    }
+  }
+  if (routers.empty() || show_.other_show()) return Step::kNone;
+  BundleFile bundle = load_bundle_file(*show_.show(), config_);
+  bundle.node = config_.id;
+  const Version version = fetch_version(routers[looks_++ % routers.size()], bundle, kLookPatience);
+  const ShowPtr show = read_show(version, {show_.own_file().path()});
+  const NodeConfig* const self = lookup(show->nodes, config_.id);
+  if (self == nullptr ||
+      std::ranges::equal(self->paths, config_.paths, {}, &Endpoint::address, &Endpoint::address))
+    return Step::kNone;  // Its links bring it the version.
+  show_.take(version);
+  return Step::kRestart;
+} catch (const std::runtime_error& error) {
+  spdlog::debug("{}", error.what());
+  return Step::kNone;
 }
 
 NodeShow::Step NodeProcess::follow_names(Node& node) {

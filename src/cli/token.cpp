@@ -20,7 +20,7 @@ struct TokenOptions {
 };
 
 void add(const TokenOptions& options) {
-  const ShowPtr show = load_show(options.show_file);
+  const ShowPtr show = show_in_use(options.show_file);
   // This machine's copy of the file may be stale.
   const Pins in_force = newest_version_here(options.show_file).value_or(Version{}).file.pins;
   Grant grant = options.grant;

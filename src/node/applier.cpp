@@ -22,6 +22,11 @@ void Applier::hear(MonoTime now, Id router, const ApplyReply& reply) {
   if (answer_ || reply.file != key_of(request_.file) ||
       std::ranges::count(node_.show().catalogue, router) == 0)
     return;
+  // A refusal that has made no version is one router's own, and the other two may still vouch for the file.
+  if (reply.answer.result == ApplyResult::kRefused && reply.answer.version == request_.follows()) {
+    refusers_.insert(router);
+    if (refusers_.size() < 2) return;
+  }
   settle(now, reply.answer);
 }
 

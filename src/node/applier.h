@@ -33,6 +33,7 @@ class Applier {
   Done done_;
   MonoTime began_;
   MonoTime ask_at_;
+  std::set<Id> refusers_;  ///< Routers that will not vouch for the file.
   std::optional<ApplyAnswer> answer_;
   std::optional<AdoptionPoll> adoptions_;  ///< Once the file has been applied.
 };

@@ -10,6 +10,12 @@ constexpr Duration kAskAgainAfter = 300ms;
 
 }  // namespace
 
+bool is_well_numbered(const VersionListing& listing) {
+  const std::uint64_t first = first_version_of(listing.file.approval);
+  return first <= listing.number && catalogue_era_of(first) == catalogue_era_of(listing.number) &&
+         (!listing.proposed || first_version_of(listing.proposed->approval) == listing.number);
+}
+
 Versions::Versions(Node& node, Records& records) : node_(node), records_(records), parts_(node) {
   const auto record = records.get(kVersionRecord);
   auto version = record ? decode<Version>(*record) : std::nullopt;
@@ -36,9 +42,17 @@ void Versions::take(MonoTime now, const VersionListing& listing) {
   held_before_ = std::exchange(held_, parts);
   if (!save_ || save_->is_done()) unsaved_since_ = now;
   unpublished_ = std::make_shared<Latest<VersionPtr>>();
-  const auto make = [listing, parts, made = unpublished_]() -> std::optional<Buffer> {
+  refusal_ = std::make_shared<Latest<std::string>>();
+  const auto make = [listing, parts, made = unpublished_, refusal = refusal_,
+                     judge = why_unreadable]() -> std::optional<Buffer> {
     auto version = assemble(listing, parts);
     if (!version) return std::nullopt;
+    std::optional<std::string> cause = judge(version->file);
+    if (!cause && version->proposed) cause = judge(*version->proposed);
+    if (cause) {
+      refusal->publish(*cause);
+      return std::nullopt;
+    }
     Buffer record = encode(*version);
     made->publish(std::make_shared<const Version>(*std::move(version)));
     return record;
@@ -63,11 +77,9 @@ bool Versions::is_credible(const VersionListing& listing) const {
   const auto is_good = [&](const FileListing& file) {
     return key_of(file) == key_of(newest_.file) || (is_within_limits(file) && is_signed(file));
   };
-  const std::uint64_t first = first_version_of(listing.file.approval);
-  return first >= first_version_of(newest_.file.approval) && first <= listing.number &&
-         catalogue_era_of(first) == catalogue_era_of(listing.number) && is_good(listing.file) &&
-         (!listing.proposed ||
-          (first_version_of(listing.proposed->approval) == listing.number && is_good(*listing.proposed)));
+  return first_version_of(listing.file.approval) >= first_version_of(newest_.file.approval) &&
+         is_well_numbered(listing) && is_good(listing.file) &&
+         (!listing.proposed || is_good(*listing.proposed));
 }
 
 bool Versions::hear_listing(MonoTime now, Id router, VersionListing listing) {
@@ -129,7 +141,11 @@ MonoTime Versions::publish(MonoTime now) {
 
 void Versions::add_status(MonoTime now, Status& status) const {
   status.add("show_version", {}, static_cast<double>(node_.show().version));
-  if (save_ && !save_->is_done() && now > unsaved_since_ + kSavePatience) {
+  if (const std::string cause = refusal_ ? *refusal_->get() : ""; !cause.empty()) {
+    status.alarm("show_refused", node_.self().name,
+                 fmt::format("This node cannot read version {} of the show, and the old one stays: {}",
+                             newest_.number, cause));
+  } else if (save_ && !save_->is_done() && now > unsaved_since_ + kSavePatience) {
     status.alarm("show_unsaved", node_.self().name,
                  fmt::format("Version {} of the show is not on this node's disk. It is being tried again.",
                              newest_.number));

@@ -9,6 +9,9 @@
 
 namespace framelock {
 
+/// Whether a catalogue can have given its files that number.
+bool is_well_numbered(const VersionListing& listing);
+
 /// Only the node's control thread may use it, but for `published`.
 class Versions {
  public:
@@ -22,6 +25,10 @@ class Versions {
   /// Why a router will not have the show founded on that file, if it will not.
   std::function<std::optional<std::string>(const ShowFile&)> object_to_founding =
       [](const ShowFile& /*first*/) { return std::nullopt; };
+  /// Why this machine could not run that file. None such is vouched for or saved. Any thread may call it.
+  std::function<std::optional<std::string>(const ShowFile&)> why_unreadable = [](const ShowFile& /*file*/) {
+    return std::nullopt;
+  };
   /// A supervisor has ordered a start, and the catalogue waits too. Only the show's key can order that.
   std::function<void()> on_catalogue_order = [] {};
   /// The file was edited while the show was stopped. Until that is settled, the router is not live to desks.
@@ -72,6 +79,7 @@ class Versions {
   Parts held_;
   Parts held_before_;  ///< For a node that is still fetching them, and for a refused file that comes again.
   std::shared_ptr<Latest<VersionPtr>> unpublished_;  ///< It is filled once the version has been put together.
+  std::shared_ptr<Latest<std::string>> refusal_;     ///< It is filled instead, if the version cannot be read.
   std::optional<SavingRecord> save_;
   MonoTime unsaved_since_;
   Latest<VersionPtr> published_;

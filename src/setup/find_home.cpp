@@ -36,7 +36,9 @@ Home home_by_file_or_name(const fs::path& file, std::string_view name, Role role
     // It has been renamed since it was last started.
     for (const Home& home : Home::all_for(file)) {
       const std::optional<Version> version = home.version();
-      if (version && read_show(*version, {file})->name_of(home.node()) == name) return home;
+      if (version && !why_unreadable(*version, file) &&
+          read_show(*version, {file})->name_of(home.node()) == name)
+        return home;
     }
     throw;
   }

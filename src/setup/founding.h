@@ -24,8 +24,8 @@ void abandon_founding(const std::filesystem::path& secrets);
 /// The routers have a version. Throws an InputError if that cannot be noted.
 void finish_founding(const std::filesystem::path& secrets);
 
-/// Draws a new id and key, and puts that id in the folder's bundles. They are then of a show that is yet to
-/// be founded. The old key is kept, under the old id.
+/// Draws a new id, key and bundles, for a show that is yet to be founded. The old ones are kept, under the
+/// old id.
 ShowKey become_another_show(const Show& show);
 
 /// Draws a new key for the show that the folder's bundles name, in place of one that is lost or stolen.

@@ -8,6 +8,7 @@
 
 #include "io/record_folder.h"
 #include "io/store_file.h"
+#include "setup/own_note.h"
 #include "show/private_file.h"
 #include "show/setting.h"
 #include "show/show_key.h"
@@ -125,6 +126,21 @@ bool Home::is_in_use() const { return is_locked(folder_); }
 
 std::optional<Version> saved_version(const Records& records) {
   return decoded<Version>(records.get(kVersionRecord));
+}
+
+ShowPtr show_run_here(const fs::path& show_file) {
+  const std::optional<Version> version = newest_version_here(show_file);
+  if (!version || why_unreadable(*version, show_file)) return nullptr;
+  const ShowPtr plain = read_show(*version, {show_file});
+  Show show = *plain;
+  const std::vector<Home> homes = Home::all_for(show_file);
+  for (auto home = homes.rbegin(); home != homes.rend(); ++home) {
+    const auto note = decoded<OwnNote>(RecordFolder::read(home->folder(), kOwnNoteRecord));
+    if (!note || home->show() != show.id) continue;
+    const LocalValues usual = local_values(*plain, show_file, home->node());
+    lay_over(show, {show_file, home->node(), migrated(*note, usual).settings()});
+  }
+  return std::make_shared<const Show>(std::move(show));
 }
 
 std::optional<Version> newest_version_here(const fs::path& show_file) {

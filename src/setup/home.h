@@ -67,6 +67,10 @@ class Home {
 /// Empty if there is none, or it makes no sense.
 std::optional<Version> saved_version(const Records& records);
 
+/// The version that a node on this machine last ran from that file, with the own settings of each node here.
+/// Null if there is none that can be read.
+ShowPtr show_run_here(const std::filesystem::path& show_file);
+
 /// The newest that any node on this machine has, of the show that last ran from that file.
 std::optional<Version> newest_version_here(const std::filesystem::path& show_file);
 

@@ -52,6 +52,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
       wish_(file_, names) {
   follows_crash_ = records_.get(kIdentityRecord) && !is_marked_stopped_;
   if (offered && offered->number > version_.number) save(records_, version_ = *offered);
+  if (version_.number > 0 && !can_read(version_)) version_ = {};
   if (version_.number > 0 && !read_show(version_, {file})->nodes.contains(home_.node())) {
     records_.put(std::string(kVersionRecord), std::nullopt, {});  // It may have been added again since.
     version_ = {};
@@ -76,9 +77,15 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
 
   if (role == Role::kRouter && (version_.number == 0 || is_being_founded(show_->secrets)))
     wish_.make(Wish::Kind::kFound);
-  if (role == Role::kRouter && version_.number > 0 && is_marked_stopped_)
-    wish_.make(have_all_routers_stopped() ? Wish::Kind::kStartOffAir : Wish::Kind::kStart);
+  if (role == Role::kRouter && version_.number > 0 && is_marked_stopped_ && have_all_routers_stopped())
+    wish_.make(Wish::Kind::kStartOffAir);
   if (!file_.error().empty()) wish_.refuse(file_.error());
+}
+
+bool NodeShow::can_read(const Version& version) {
+  const std::optional<std::string> cause = why_unreadable(version, file_.path());
+  if (cause) unreadable_ = fmt::format("It cannot read version {} of the show: {}", version.number, *cause);
+  return !cause;
 }
 
 bool NodeShow::have_all_routers_stopped() const {
@@ -102,9 +109,8 @@ NodeShow::Step NodeShow::meet(Records& store) {
     save(store, version_);
     return Step::kNone;
   }
-  const std::filesystem::path opened = self().store;
-  take(*std::move(stored));
-  return self().store == opened ? Step::kNone : Step::kRestart;
+  if (!can_read(*stored)) return Step::kNone;
+  return take(*std::move(stored)) == Step::kRestart ? Step::kRestart : Step::kNone;
 }
 
 void NodeShow::note_started() {
@@ -113,7 +119,9 @@ void NodeShow::note_started() {
   records_.put(std::string(kIdentityRecord), encode(identity), {});
   records_.wait(kSavePatience);
   use_of_home_ = home_.use();
-  if (follows_crash_ && file_.is_edited() && !file_.matches()) wish_.judge(version_, *show_);
+  const bool joins_on_air =
+      follows_crash_ || (self().role == Role::kRouter && wish_.kind() == Wish::Kind::kNone);
+  if (joins_on_air && file_.has_unused_edit()) wish_.judge(version_, *show_);
 }
 
 void NodeShow::note_stopped() {
@@ -143,6 +151,7 @@ NodeShow::Step NodeShow::take(Version version) {
   const bool is_first = version_.number == 0;
   const bool has_new_file = !is_first && digest_of(version.file) != digest_of(version_.file);
   version_ = std::move(version);
+  unreadable_.clear();
   // A router has saved it in its store, and any other node here.
   if (saved_version(records_).value_or(Version{}).number < version_.number) save(records_, version_);
 
@@ -188,7 +197,7 @@ NodeShow::Step NodeShow::follow_names(const NameService& names,
   return use(next);
 }
 
-NodeShow::Step NodeShow::reread() {
+NodeShow::Step NodeShow::reread(bool is_cut_off) {
   file_.read(version_.file);
   if (!file_.error().empty()) {
     if (wish_.kind() != Wish::Kind::kFound) wish_.make(Wish::Kind::kNone);
@@ -205,7 +214,8 @@ NodeShow::Step NodeShow::reread() {
 
   wish_.make(Wish::Kind::kReload);
   try {
-    return use(file_.lay_over(version_, OwnFile::Moment::kReload));
+    return use(file_.lay_over(version_,
+                              is_cut_off ? OwnFile::Moment::kReloadWhileCutOff : OwnFile::Moment::kReload));
   } catch (const InputError& error) {
     // Beside the key, the file becomes a version, and the node restarts for that.
     if (!has_show_key(show_->secrets) || !file_.was_made_from(version_.file)) wish_.refuse(error.what());
@@ -240,6 +250,11 @@ std::vector<Alarm> NodeShow::alarms(bool is_late) const {
         fmt::format("{} is the store of show {}, and {} has a bundle for show {}, so it does nothing. "
                     "`framelock reset` sets that store aside.",
                     self().store.string(), to_string(*other_show_), name, to_string(version_.show)));
+  } else if (!unreadable_.empty()) {
+    status.alarm(
+        "no_version", name,
+        unreadable_ +
+            ". Apply a mended file, with `--force --start-catalogue` if the routers cannot read it either.");
   } else if (!wish_.founding_trouble().empty()) {
     status.alarm("no_version", name, "The show cannot be founded: " + wish_.founding_trouble());
   } else if (version_.number == 0 && is_late && wish_.kind() == Wish::Kind::kFound) {
@@ -249,16 +264,17 @@ std::vector<Alarm> NodeShow::alarms(bool is_late) const {
                              show_->name_of(show_->catalogue[2])));
   } else if (version_.number == 0 && is_late) {
     status.alarm("no_version", name,
-                 "No router has given it a version of the show. If the show is new, or every router's disk "
-                 "has been lost, `framelock apply --new` founds it.");
+                 "No router has given it a version of the show. If the routers have moved, `framelock join` "
+                 "fetches it. "
+                 "If all their disks are lost, `framelock start` brings the show back. Only a show that has "
+                 "never run is founded, by `framelock apply --new`.");
   }
   for (const std::string& host : is_late ? hosts_.unknown() : std::vector<std::string>())
     status.alarm("name_unknown", host,
                  host + " is not a known host, or has no one address. It is being asked for.");
   if (!wish_.refusal().empty()) {
     status.alarm("show_refused", name, wish_.refusal());
-  } else if (wish_.kind() == Wish::Kind::kNone && file_.is_edited() && !file_.matches() &&
-             !version_.proposed) {
+  } else if (wish_.kind() == Wish::Kind::kNone && file_.has_unused_edit() && !version_.proposed) {
     status.alarm(
         "show_differs", name,
         fmt::format("{} has been edited, and {} runs version {} of the show. `framelock apply` puts a "

@@ -25,6 +25,7 @@ class NodeShow {
   const NodeConfig& self() const { return show_->nodes.at(home_.node()); }
   const Version& version() const { return version_; }
   const ShowIdentity& identity() const { return identity_; }
+  const OwnFile& own_file() const { return file_; }
   const Home& home() const { return home_; }
   /// In its home. A router has its store too.
   RecordFolder& records() { return records_; }
@@ -52,8 +53,8 @@ class NodeShow {
 
   /// The node has fetched a newer version. Throws an InputError if that no longer has the node.
   Step take(Version version);
-  /// Someone has asked for a reload.
-  Step reread();
+  /// Someone has asked for a reload. `is_cut_off` says that no other router answers.
+  Step reread(bool is_cut_off = false);
   /// Follows host names that have moved, but not away from a peer that `answers` at its present address, nor
   /// to binds that this machine lacks. `names` must not wait.
   Step follow_names(const NameService& names, const std::function<bool(const NodeConfig&)>& answers);
@@ -77,6 +78,8 @@ class NodeShow {
   std::vector<Alarm> alarms(bool is_late) const;
 
  private:
+  /// If not, it notes why.
+  bool can_read(const Version& version);
   ShowPtr with_store_resolved(ShowPtr show);
   void read_own_file(bool is_first_version);
   Step use(ShowPtr next);
@@ -96,6 +99,7 @@ class NodeShow {
   bool follows_crash_ = false;
   bool has_started_ = false;
   bool is_marked_stopped_ = false;
+  std::string unreadable_;  ///< Why it does not run the newest version that it has saved.
   std::optional<ShowId> other_show_;
   std::optional<UpgradeGuard> upgrade_guard_;
   Descriptor use_of_home_;

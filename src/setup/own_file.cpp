@@ -1,10 +1,13 @@
 #include "setup/own_file.h"
 
+#include "setup/edited_addresses.h"
 #include "show/change.h"
 #include "show/digest.h"
 #include "show/input_error.h"
 #include "show/reload.h"
 #include "show/secrets.h"
+#include "show/setting.h"
+#include "show/version_mark.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -12,25 +15,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kNoteRecord = "show/own-file";
-
 /// Of what a person writes, and the name service says.
 Digest written_digest(const ShowFile& file) {
   return digest_of(ShowFile{.text = file.text, .hosts = file.hosts});
 }
 
-/// Those of `values` that `others` has otherwise.
-LocalValues differences(const LocalValues& values, const LocalValues& others) {
-  LocalValues differ;
-  for (const auto& [key, value] : values) {
-    if (const std::string* other = lookup(others, key); other != nullptr && *other != value)
-      differ[key] = value;
-  }
-  return differ;
-}
-
-void drop_addresses(LocalValues& values) {
-  std::erase_if(values, [](const auto& value) { return is_address_setting(value.first); });
+std::uint64_t digest_without_addresses(Show show) {
+  for (auto& [id, node] : show.nodes) node.paths.clear();
+  return digest_of(show);
 }
 
 bool has_schedules(const fs::path& store) {
@@ -41,54 +33,108 @@ bool has_schedules(const fs::path& store) {
 
 OwnFile::OwnFile(fs::path path, Id node, Records& records, NameService names)
     : path_(std::move(path)), node_(node), records_(records), names_(std::move(names)) {
-  if (const auto record = records.get(kNoteRecord)) note_ = decode<Note>(*record);
+  if (const auto record = records.get(kOwnNoteRecord)) note_ = decode<OwnNote>(*record);
 }
 
 void OwnFile::read(const ShowFile& in_force) try {
   show_ = nullptr;
+  has_unused_edit_ = false;
   error_.clear();
   if (std::error_code unknown; fs::status(path_, unknown).type() == fs::file_type::not_found) return;
   const Version own{.file = pack_show_without_stills(path_, &in_force, names_)};
   const ShowPtr show = read_show(own, {path_});
   const NodeConfig* const self = lookup(show->nodes, node_);
+  const auto has_bind = [](const Endpoint& end) { return end.bind != end.address; };
+  const bool binds = self != nullptr && std::ranges::any_of(self->paths, has_bind);
+  LocalValues values =
+      local_values(*show, path_, node_, binds ? paths_in_block(own.file, path_, node_) : std::set<Path>());
   // A slip in `secrets` must not keep the node from starting again.
-  const LocalValues values = local_values(*show, path_, node_);
-  if (self != nullptr && note_ && differences(values, note_->seen).contains(std::string(kSecretsSetting)))
+  if (self != nullptr && note_ && differences(values, migrated(*note_, {}).values).contains(kSecretsSetting))
     load_bundle(*show, *self);
+  marked_text_ = read_text_file(path_);
+  file_ = own.file;
+  values_ = std::move(values);
   show_ = show;
   digest_ = written_digest(own.file);
 } catch (const InputError& error) {
   error_ = error.what();
 }
 
-OwnFile::Note OwnFile::next_note(const Version& version, const Show& plain, Moment moment) const {
-  Note note = note_.value_or(Note{});
-  // They were for meeting the routers, and the version that has come from those knows better.
-  if (moment == Moment::kNewVersion) drop_addresses(note.differ);
-  if (!show_) return note;
+ShowPtr OwnFile::read_earlier(const std::string& text) const try {
+  if (text == file_.text) return show_;
+  return read_show({.file = {.text = text, .hosts = file_.hosts, .pins = file_.pins}}, {path_});
+} catch (const InputError&) {
+  return nullptr;
+}
 
-  const LocalValues usual = local_values(plain, path_, node_);
-  LocalValues own = local_values(*show_, path_, node_);
-  if (matches_) return {digest_, written_digest(version.file), own, differences(own, usual)};
-  if (!note_) {
-    // The first version was made from the file beside the key, which has since been edited.
-    if (version.number == 1 && has_show_key(show_->secrets))
-      return {written_digest(version.file), written_digest(version.file), own, differences(own, usual)};
-    note = {.own = digest_, .seen = own, .differ = differences(own, usual)};
-    drop_addresses(note.differ);
-    return note;
+void OwnFile::take_values(OwnNote& note, const Show& plain, Moment moment) const {
+  const LocalValues edits = differences(values_, note.values);
+  if (moment == Moment::kNewVersion && !values_that_differ(plain, {path_, node_, edits}).empty()) return;
+  for (const auto& [key, value] : edits) note.inherited.erase(key);
+  // A copy that has lost the node says nothing of it.
+  if (show_->nodes.contains(node_)) note.values.clear();
+  for (const auto& [key, value] : values_) note.values[key] = value;
+  std::erase_if(note.inherited, [&](const auto& value) { return !note.values.contains(value.first); });
+}
+
+void OwnFile::take_addresses(OwnNote& note, const Version& version, const Show& plain) const {
+  if (const ShowPtr before = read_earlier(note.taken_text)) {
+    note_edits(note.addresses, *before, *show_, plain);
+  } else if (has_show_moved(*show_, plain, node_, is_marked_since(version.file))) {
+    note_edits(note.addresses, plain, *show_, plain);
   }
-  if (moment == Moment::kNewVersion) return note;
-  if (moment == Moment::kReload) drop_addresses(own);
-  for (const auto& [key, value] : differences(own, note.seen)) note.differ[key] = value;
-  for (const auto& [key, value] : own) note.seen[key] = value;
+  note.taken_text = file_.text;
+}
+
+OwnNote OwnFile::next_note(const Version& version, const Show& plain, Moment moment) const {
+  OwnNote note = note_.value_or(OwnNote{});
+  drop_outdated(note.addresses, plain);
+  if (show_) {
+    const bool is_first_reading = note.own == Digest{};
+    if (matches_ || is_first_reading) {
+      // The first version was made from the file beside the key, which has since been edited.
+      const bool was_first = !matches_ && version.number == 1 && has_show_key(show_->secrets);
+      const ShowFile& own = was_first ? version.file : file_;
+      note.own = written_digest(own);
+      note.own_text = own.text;
+      if (was_first) note.taken_text = own.text;
+      if (matches_ || was_first) note.matched = written_digest(version.file);
+    }
+    take_values(note, plain, moment);
+    if (matches_) {
+      note.addresses.clear();
+      note.taken_text = file_.text;
+    } else if (moment != Moment::kNewVersion && moment != Moment::kReload) {
+      take_addresses(note, version, plain);
+    }
+  }
+  // Where the copy is silent, these stay where the node first had them.
+  const LocalValues usual = local_values(plain, path_, node_);
+  for (const char* key : {kSecretsSetting, kStoreSetting, kNmosStoreSetting}) {
+    const std::string* const last = note_ ? lookup(note_->values, key) : nullptr;
+    if (usual.contains(key))
+      note.values.emplace(key, last != nullptr && !last->empty() ? *last : usual.at(key));
+  }
   return note;
 }
 
 ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
-  ShowPtr plain = read_show(version, {path_});
+  const ShowPtr plain = read_show(version, {path_});
+  show_id_ = version.show;
   matches_ = show_ && digest_of(*show_) == digest_of(*plain);
+  if (note_)
+    note_ = migrated(*note_, version.number > 0 ? local_values(*plain, path_, node_) : LocalValues());
+  has_unused_edit_ = find_unused_edit();
 
+  // A setting that is as the version's is left to that, so that it follows its host name.
+  const auto differing = [&](const OwnNote& note) {
+    return values_that_differ(*plain, {path_, node_, note.settings()});
+  };
+  const auto values_of = [&](const OwnNote& note) {
+    LocalValues values = differing(note);
+    for (const auto& [key, address] : note.addresses) values[key] = address.edited;
+    return values;
+  };
   const auto with = [&](const LocalValues& values) -> ShowPtr {
     if (values.empty() && hosts_.empty()) return plain;
     try {
@@ -98,25 +144,47 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
     }
   };
   if (version.number == 0) return with({});
-  Note note = next_note(version, *plain, moment);
-  ShowPtr show = with(note.differ);
-  if (const LocalValues last = note_.value_or(Note{}).differ;
-      note.differ != last && show->nodes.contains(node_)) {
+  const OwnNote note = next_note(version, *plain, moment);
+  const LocalValues values = values_of(note);
+  ShowPtr show = with(values);
+  if (const LocalValues last = note_ ? values_of(*note_) : values;
+      values != last && show->nodes.contains(node_)) {
     ShowPtr before = with(last);
     const NodeConfig& was = before->nodes.at(node_);
-    const auto cause = moment == Moment::kReload ? why_restart(*before, was, *show) : std::nullopt;
-    if (cause) throw InputError(*cause);
-    if (moment == Moment::kStartAfterCrash && has_schedules(was.store) &&
-        !has_schedules(show->nodes.at(node_).store)) {
+    const bool is_reload = moment == Moment::kReload || moment == Moment::kReloadWhileCutOff;
+    if (const auto cause = is_reload ? why_restart(*before, was, *show) : std::nullopt)
+      throw InputError(*cause);
+    // A version that restarts nodes may be moving every router's store at once.
+    const bool lacks_consent = moment == Moment::kStartAfterCrash ||
+                               (moment == Moment::kNewVersion &&
+                                (version.file.approval.is_off_air || differing_.contains(kStoreSetting)));
+    if (lacks_consent && has_schedules(was.store) && !has_schedules(show->nodes.at(node_).store)) {
       matches_ = false;
+      has_unused_edit_ = true;
+      differing_ = differing(*note_);
       laid_over_ = last;
       return before;
     }
   }
-  if (note != note_ && (note_ || show_))
-    records_.put(std::string(kNoteRecord), encode(note_.emplace(note)), {});
-  laid_over_ = note.differ;
+  if (note != note_) records_.put(std::string(kOwnNoteRecord), encode(note_.emplace(note)), {});
+  has_unused_edit_ = find_unused_edit();
+  differing_ = differing(note);
+  laid_over_ = values;
   return show;
+}
+
+bool OwnFile::find_unused_edit() const {
+  if (matches_ || !is_edited()) return false;
+  const ShowPtr unedited = read_earlier(note_->own_text);
+  const ShowPtr taken = read_earlier(note_->taken_text);
+  return !unedited || !taken || digest_of(*taken) != digest_of(*show_) ||
+         digest_without_addresses(*unedited) != digest_without_addresses(*show_);
+}
+
+bool OwnFile::is_marked_since(const ShowFile& file) const {
+  const std::uint64_t mark = marked_version(marked_text_, show_id_);
+  return file.edits.forgotten.value_or(Edit{}).version <= mark &&
+         std::ranges::all_of(file.edits.last, [&](const auto& edit) { return edit.second.version <= mark; });
 }
 
 ShowPtr OwnFile::with_hosts(const Version& version, const HostTable& hosts) const {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "node/records.h"
-#include "show/version.h"
+#include "setup/own_note.h"
 
 namespace framelock {
 
@@ -24,10 +24,11 @@ class OwnFile {
     kStart,
     kStartAfterCrash,  ///< A crash is no consent to leave a store behind.
     kReload,
-    kNewVersion,
+    kReloadWhileCutOff,  ///< No router answers, so edited addresses are tried, as at a start.
+    kNewVersion,         ///< It takes only edits that the version has too.
   };
   /// The version with this machine's settings, which now include any that the last reading has changed.
-  /// kReload throws an InputError and changes nothing if the node would have to restart.
+  /// A reload throws an InputError and changes nothing if the node would have to restart.
   ShowPtr lay_over(const Version& version, Moment moment);
 
   /// What `lay_over` last gave, but with host names at these addresses. Throws an InputError if they clash.
@@ -39,33 +40,39 @@ class OwnFile {
   bool matches() const { return matches_; }
   /// Whether it has changed since it last matched, as opposed to the show having moved on without it.
   bool is_edited() const;
+  /// Whether it has been edited in more than the settings and addresses that the node has taken from it.
+  bool has_unused_edit() const { return has_unused_edit_; }
+  /// Whether its mark is that of the version which brought that file, or of a later one.
+  bool is_marked_since(const ShowFile& file) const;
   bool is_text_of(const ShowFile& file) const;
   /// Whether the last version that it matched has that file. Only then can applying it undo nobody's change.
   bool was_made_from(const ShowFile& file) const;
 
  private:
-  struct Note {
-    Digest own{};        ///< Of this file, when it last matched or was first read.
-    Digest matched{};    ///< Of the file of that version. Zeros if it has matched none.
-    LocalValues seen;    ///< As this file last gave them.
-    LocalValues differ;  ///< Those that are this machine's own.
-
-    bool operator==(const Note&) const = default;
-  };
-
-  Note next_note(const Version& version, const Show& plain, Moment moment) const;
+  OwnNote next_note(const Version& version, const Show& plain, Moment moment) const;
+  void take_values(OwnNote& note, const Show& plain, Moment moment) const;
+  void take_addresses(OwnNote& note, const Version& version, const Show& plain) const;
+  /// An earlier text of the file, read as the present one was. Null if it cannot be.
+  ShowPtr read_earlier(const std::string& text) const;
+  bool find_unused_edit() const;
 
   std::filesystem::path path_;
   Id node_;
   Records& records_;
   NameService names_;
-  std::optional<Note> note_;
+  std::optional<OwnNote> note_;
+  ShowFile file_;
   ShowPtr show_;
+  LocalValues values_;
+  std::string marked_text_;
+  ShowId show_id_{};
   HostTable hosts_;
-  LocalValues laid_over_;
+  LocalValues differing_;
+  LocalValues laid_over_;  ///< Those, and the edited addresses.
   Digest digest_{};
   std::string error_;
   bool matches_ = false;
+  bool has_unused_edit_ = false;
 };
 
 }  // namespace framelock

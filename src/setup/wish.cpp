@@ -85,9 +85,11 @@ std::optional<ShowFile> Wish::change(const Version& in_force, const Show& show,
   const auto has_file = [](const auto& still) { return !still.second.file.empty(); };
   const bool may_differ =
       file_.is_edited() || (file_.matches() && std::ranges::any_of(show.stills, has_file));
-  const auto key =
-      may_differ && file_.was_made_from(in_force.file) ? read_show_key(show.secrets) : std::nullopt;
-  if (key) {
+  const auto key = may_differ ? read_show_key(show.secrets) : std::nullopt;
+  const bool is_up_to_date = file_.was_made_from(in_force.file) || file_.is_marked_since(in_force.file);
+  if (key && !is_up_to_date && file_.has_unused_edit())
+    throw InputError("it was edited from an earlier version. `framelock show` prints the file in force");
+  if (key && is_up_to_date) {
     const ChangeOptions options{.is_off_air = kind_ == Kind::kStartOffAir,
                                 .by = by_nodes(kind_ == Kind::kReload ? "reload" : "start"),
                                 .now = now,

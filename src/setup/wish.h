@@ -14,8 +14,7 @@ class Wish {
     kNone,
     kFound,
     kReload,
-    kStart,        ///< After an orderly stop. It is tried until the catalogue answers.
-    kStartOffAir,  ///< The same, when every router had stopped.
+    kStartOffAir,  ///< Every router had been stopped. It is tried until the catalogue answers.
     kOrder,        ///< To start the catalogue again, on the file in force.
   };
 

@@ -62,8 +62,10 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   if (options.is_off_air) before.pins.workers.clear();
   before.pins.catalogue = options.catalogue.value_or(before.pins.catalogue);
   Version next{.show = in_force.show, .number = in_force.number + 1, .file = pack_show(file, &before, names)};
-  const ShowPtr from = read_show(in_force, {file});
   const ShowPtr to = read_show(next, {file});
+  // A forced file may replace one that nobody can read, and so cannot be compared with.
+  const bool is_blind = options.force && why_unreadable(in_force, file);
+  const ShowPtr from = is_blind ? to : read_show(in_force, {file});
 
   check_new_names(in_force.file, next.file, *from, *to);
   // Each node follows a name that has moved in its own time, so that is no part of this change.

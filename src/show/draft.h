@@ -28,8 +28,13 @@ struct NamedEntry {
 std::vector<NamedEntry> read_entries(const std::string& owner, const Setting& listed, const Setting& tables,
                                      std::string_view prefix, int most);
 
+/// A rule that an earlier release lacked may refuse only a new file. One that is in force must still be read.
+enum class Reading : std::uint8_t { kNewFile, kInForce };
+
 struct Draft {
   Show show;
+  Reading reading = Reading::kNewFile;
+  std::map<Id, std::filesystem::path> stills_as_written;
   Pins pins;
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
@@ -69,6 +74,10 @@ const T& named(const std::map<Id, T>& things, const Setting& name, const std::st
   if (thing == nullptr) name.fail("the show has no " + kind + " \"" + text + "\"");
   return *thing;
 }
+
+/// All of the steps. The arguments are as for `parse_pinned_show`.
+Draft read_draft(std::string_view text, const std::filesystem::path& origin, Hosts* hosts, const Pins& pins,
+                 Reading reading);
 
 void read_venues(Draft& draft, const Setting& file);
 /// Reads each `receiver` of a hub's or a venue's table, and pairs the twins.

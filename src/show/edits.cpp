@@ -101,8 +101,8 @@ void forget_oldest(Edits& edits) {
 
 bool has_seen(const Edit& earlier, bool is_picture, const Edit& edit, const SeenEdits& seen) {
   if (earlier.version <= (is_picture ? seen.stills : seen.text)) return true;
-  // A node reloads only a file that it has seen match the one in force, wherever its folder has moved since.
-  if (earlier.is_reload && edit.is_reload) return true;
+  // A node reloads only a text that was edited from the one in force, wherever its folder has moved since.
+  if (!is_picture && earlier.is_reload && edit.is_reload) return true;
   // Nothing marks a picture, or a file that is reloaded. Those are known by where they are.
   return (is_picture || earlier.is_reload) && earlier.origin == edit.origin;
 }

@@ -20,11 +20,18 @@ std::optional<Id> read_still(Draft& draft, const Setting& name) {
   Still still{.file = is_file ? name.path() : std::filesystem::path()};
   still.name = "still/" + (is_file ? still.file.filename().string() : name.text());
   const Still* known = lookup_named(draft.show.stills, still.name);
-  if (known != nullptr && known->file != still.file)
+  // Two paths that lead to one file in this folder may not do so in another.
+  const std::filesystem::path written = std::filesystem::path(name.text()).lexically_normal();
+  if (known != nullptr && draft.reading == Reading::kNewFile &&
+      draft.stills_as_written.at(known->id) != written) {
     name.fail(
-        fmt::format("{} has the same name, and operators could not tell them apart", known->file.string()));
+        fmt::format("{} has the same name, and operators could not tell them apart; if they are one file, "
+                    "write both alike",
+                    draft.stills_as_written.at(known->id).string()));
+  }
   if (known != nullptr) return known->id;
   still.id = draft.claim(still.name, name);
+  draft.stills_as_written[still.id] = written;
   return draft.show.stills.emplace(still.id, still).first->first;
 }
 

@@ -2,51 +2,89 @@
 
 #include <fmt/core.h>
 
+#include <sstream>
+
+#include "show/address_kind.h"
+
 namespace framelock {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kAddressPrefix = "address ";
+// What a word of kBindSetting may begin with.
+constexpr char kBlockMark = '+';    ///< The first port of all the node's paths follows.
+constexpr char kAddressMark = '@';  ///< It binds its address, whose IP follows.
 
-/// A node's ports follow from its workers and the show's paths, so they mean nothing with other counts.
-std::string place_of(const NodeConfig& node, std::size_t path) {
-  return fmt::format("{:08x} {}/{} {}", static_cast<std::uint32_t>(node.id), path, node.paths.size(),
-                     node.workers);
+/// The files of the node's cameras and outputs. `ShowType` may be const.
+template <class ShowType>
+void for_each_feeds_file(ShowType& show, const NodeConfig& node, const auto& visit) {
+  const auto visit_named = [&](std::string_view kind, auto thing, auto& path) {
+    if (!path.empty()) visit(fmt::format("{} {}", kind, thing), path);
+  };
+  for (auto& [id, camera] : show.cameras) {
+    auto* const source = std::get_if<RtpSource>(&camera.source);
+    if (camera.venue == node.site && source != nullptr && source->srt)
+      visit_named("passphrase_file", camera.name, source->srt->passphrase_file);
+  }
+  for (auto& [id, output] : show.outputs) {
+    for (auto& hand_off : output.hand_offs) {
+      if (hand_off.receiver == node.id)
+        visit_named("passphrase_file", hand_off.name, hand_off.passphrase_file);
+    }
+    for (auto& recorder : output.recorders) {
+      if (recorder.receiver == node.id) visit_named("folder", recorder.name, recorder.folder);
+    }
+    for (auto& delivery : output.deliveries) {
+      for (auto& rtp : delivery.rtp) {
+        if (delivery.receiver == node.id && rtp.names_sdp)
+          visit(fmt::format("sdp {:08x} {}", static_cast<std::uint32_t>(rtp.flow), rtp.number), rtp.sdp);
+      }
+    }
+  }
 }
 
-/// `ShowType` may be const. A bind that is only the node's address again is left to `visit_bind`.
+/// All but the binds.
 template <class ShowType>
-void for_each_setting(ShowType& show, Id self, const auto& visit, const auto& visit_address,
-                      const auto& visit_bind) {
-  visit(std::string(kSecretsSetting), show.secrets);
-  for (auto& [id, node] : show.nodes) {
-    for (std::size_t path = 0; path < node.paths.size(); ++path)
-      visit_address(std::string(kAddressPrefix) + place_of(node, path), node.paths[path]);
-  }
+void for_each_setting(ShowType& show, Id self, const auto& visit) {
+  visit(kSecretsSetting, show.secrets);
   auto* const node = lookup(show.nodes, self);
   if (node == nullptr) return;
-  for (std::size_t path = 0; path < node->paths.size(); ++path) {
-    visit_bind("bind " + place_of(*node, path), node->paths[path]);
+  for (std::size_t path = 0; path < node->paths.size(); ++path)
     visit(fmt::format("interface {}", path), node->paths[path].interface);
-  }
-  visit(std::string(kStoreSetting), node->store);
+  visit(kStoreSetting, node->store);
   visit("metrics", node->metrics);
   visit("listen", node->api.listen);
   visit("listen name", node->api.host_name);
   visit("certificate", node->api.certificate);
   visit("private key", node->api.private_key);
-  visit("swp08", node->api.panels.listen);
+  if (node->api.panels.listen.is_set()) visit("swp08", node->api.panels.listen);
   visit("nmos", node->nmos.listen);
-  visit("nmos store", node->nmos.store);
-  for (auto& [id, output] : show.outputs) {
-    for (auto& delivery : output.deliveries) {
-      for (auto& rtp : delivery.rtp) {
-        if (delivery.receiver == self && rtp.names_sdp)
-          visit(fmt::format("sdp {:08x} {}", static_cast<std::uint32_t>(rtp.flow), rtp.number), rtp.sdp);
-      }
+  visit(kNmosStoreSetting, node->nmos.store);
+  for_each_feeds_file(show, *node, visit);
+}
+
+void set_binds(NodeConfig& node, const std::string& text) {
+  std::istringstream words(text);
+  std::string word;
+  for (std::size_t path = 0; path < node.paths.size(); ++path) {
+    // A block goes on through any paths that the show has gained.
+    if (!(words >> word) && !word.starts_with(kBlockMark)) return;
+    Endpoint& end = node.paths[path];
+    if (word.starts_with(kAddressMark)) {
+      // It says nothing of how to bind another address.
+      if (end.address.is_set() && word.substr(1) == end.address.ip_string()) end.bind = end.address;
+    } else if (const auto bind = Address::parse(word.substr(word.starts_with(kBlockMark) ? 1 : 0))) {
+      end.bind = bind->plus(word.starts_with(kBlockMark) ? static_cast<int>(path) * (1 + node.workers) : 0);
     }
   }
+}
+
+void set_address(Endpoint& end, const std::string& text) {
+  Address moved = Address::parse_ip(text).value_or(end.address);
+  moved.port = end.address.port;
+  moved = Address::parse(text).value_or(moved);
+  if (end.bind == end.address) end.bind = moved;
+  end.address = moved;
 }
 
 fs::path folder_of(const fs::path& origin) { return fs::absolute(origin).lexically_normal().parent_path(); }
@@ -71,37 +109,76 @@ void set(fs::path& value, const std::string& text, const fs::path& folder) {
 
 }  // namespace
 
-LocalValues local_values(const Show& show, const fs::path& origin, Id node) {
+std::string bind_word(const Endpoint& end) {
+  return end.bind == end.address ? kAddressMark + end.address.ip_string() : end.bind.to_string();
+}
+
+LocalValues local_values(const Show& show, const fs::path& origin, Id node, const std::set<Path>& in_block) {
   const fs::path folder = folder_of(origin);
   LocalValues values;
-  const auto add = [&](const std::string& key, const auto& value) { values[key] = to_text(value, folder); };
-  for_each_setting(
-      show, node, add, [&](const std::string& key, const Endpoint& end) { add(key, end.address); },
-      [&](const std::string& key, const Endpoint& end) {
-        add(key, end.bind == end.address ? Address{} : end.bind);
-      });
+  for_each_setting(show, node,
+                   [&](const std::string& key, const auto& value) { values[key] = to_text(value, folder); });
+  const NodeConfig* const self = lookup(show.nodes, node);
+  if (self == nullptr) return values;
+  // A file that gives the node no such thing leaves it to one that does.
+  if (self->store.empty()) values.erase(kStoreSetting);
+  if (!self->nmos.listen.is_set()) {
+    values.erase("nmos");
+    values.erase(kNmosStoreSetting);
+  }
+  for (Path path = 0; path <= show.paths; ++path) {
+    const Endpoint& end = self->paths.at(path);
+    const bool is_block = in_block.contains(path) && end.bind != end.address;
+    values[kBindSetting] +=
+        (is_block ? kBlockMark + end.bind.plus(-path * (1 + self->workers)).to_string() : bind_word(end)) +
+        " ";
+  }
   return values;
 }
 
-bool is_address_setting(std::string_view key) { return key.starts_with(kAddressPrefix); }
+std::string address_setting(Id node, std::size_t path) {
+  return fmt::format("address {:08x} {}", static_cast<std::uint32_t>(node), path);
+}
+
+LocalValues differences(const LocalValues& values, const LocalValues& others) {
+  LocalValues differ;
+  for (const auto& [key, value] : values) {
+    if (const std::string* other = lookup(others, key); other != nullptr && *other != value)
+      differ[key] = value;
+  }
+  return differ;
+}
+
+LocalValues values_that_differ(const Show& show, const LocalSettings& local) {
+  LocalValues differ = differences(local.values, local_values(show, local.origin, local.node));
+  if (const std::string* binds = lookup(differ, kBindSetting)) {
+    NodeConfig node = show.nodes.at(local.node);
+    set_binds(node, *binds);
+    if (std::ranges::equal(node.paths, show.nodes.at(local.node).paths, {}, &Endpoint::bind, &Endpoint::bind))
+      differ.erase(kBindSetting);
+  }
+  return differ;
+}
 
 void lay_over(Show& show, const LocalSettings& local) {
   if (local.values.empty()) return;
+  for (auto& [id, node] : show.nodes) {
+    for (std::size_t path = 0; path < node.paths.size(); ++path) {
+      if (const std::string* text = lookup(local.values, address_setting(id, path)))
+        set_address(node.paths[path], *text);
+    }
+  }
+  NodeConfig* const self = lookup(show.nodes, local.node);
+  const ApiConfig checked = self != nullptr ? self->api : ApiConfig{};
   const fs::path folder = folder_of(local.origin);
-  const auto change = [&](const std::string& key, auto& value) {
+  for_each_setting(show, local.node, [&](const std::string& key, auto& value) {
     if (const std::string* text = lookup(local.values, key)) set(value, *text, folder);
-  };
-  for_each_setting(
-      show, local.node, change,
-      [&](const std::string& key, Endpoint& end) {
-        const bool binds_its_address = end.bind == end.address;
-        change(key, end.address);
-        if (binds_its_address) end.bind = end.address;
-      },
-      [&](const std::string& key, Endpoint& end) {
-        change(key, end.bind);
-        if (!end.bind.is_set()) end.bind = end.address;
-      });
+  });
+  if (self == nullptr) return;
+  if (const std::string* binds = lookup(local.values, kBindSetting)) set_binds(*self, *binds);
+  // Each file keeps tokens off the network unless it has TLS, and so must any mix of two.
+  if (self->role == Role::kDesk && self->api.certificate.empty() && !is_loopback(self->api.listen))
+    self->api = checked;
 }
 
 }  // namespace framelock

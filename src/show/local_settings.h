@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 
 #include "show/show.h"
@@ -20,14 +21,25 @@ struct LocalSettings {
   std::string hosts;   ///< Where this machine has found host names, in place of the version's addresses.
 };
 
-inline constexpr std::string_view kSecretsSetting = "secrets";
-inline constexpr std::string_view kStoreSetting = "store";
+inline constexpr const char* kSecretsSetting = "secrets";
+inline constexpr const char* kStoreSetting = "store";
+inline constexpr const char* kNmosStoreSetting = "nmos store";
+inline constexpr const char* kBindSetting = "bind";
 
-/// The node's files, listeners, binds and interfaces. With them is the address of every node, so that a show
-/// whose addresses have all changed can meet.
-LocalValues local_values(const Show& show, const std::filesystem::path& origin, Id node);
-/// Whether that one of `local_values` is a node's address.
-bool is_address_setting(std::string_view key);
+/// The node's files, listeners, binds and interfaces. `in_block` has the paths whose ports are counted from
+/// the node's one `bind`, and so move with its workers.
+LocalValues local_values(const Show& show, const std::filesystem::path& origin, Id node,
+                         const std::set<Path>& in_block = {});
+/// One path's word in kBindSetting.
+std::string bind_word(const Endpoint& end);
+
+/// The key by which a machine takes a node to be elsewhere than the version says. Its value may lack a port.
+std::string address_setting(Id node, std::size_t path);
+
+/// Those of `values` that `others` has otherwise.
+LocalValues differences(const LocalValues& values, const LocalValues& others);
+/// Those of its values that would change the node's files, listeners, binds or interfaces.
+LocalValues values_that_differ(const Show& show, const LocalSettings& local);
 void lay_over(Show& show, const LocalSettings& local);
 
 }  // namespace framelock

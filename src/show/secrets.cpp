@@ -6,6 +6,7 @@
 
 #include "show/bundle_file.h"
 #include "show/input_error.h"
+#include "show/private_file.h"
 
 namespace framelock {
 namespace {
@@ -171,6 +172,20 @@ std::optional<ShowIdentity> find_identity(const Show& show, const Folder& folder
   return root && root->show.id != ShowId{} ? std::optional(root->show) : std::nullopt;
 }
 
+/// Each show has secrets of its own, so no bundle of another show than the key's is built on. It is kept
+/// under that show's id.
+void set_aside_other_shows(const Show& show) {
+  const std::optional<ShowKey> key = read_show_key(show.secrets);
+  if (!key) return;
+  for (const auto& [path, file] : read_folder(show).bundles) {
+    const std::string id = to_string(file.show.id);
+    // The folder keeps the key of each show that it has left.
+    if (file.show.id == key->id || !fs::exists(show.secrets / fmt::format("show.{}.key", id))) continue;
+    fs::rename(path, fmt::format("{}.{}", path.string(), id));
+    sync_folder(path.parent_path());
+  }
+}
+
 /// What stays of a bundle's path when its venue is renamed.
 fs::path within_site(const Show& show, const fs::path& file) {
   const fs::path relative = file.lexically_relative(show.secrets);
@@ -277,6 +292,7 @@ std::vector<fs::path> find_retired_bundles(const Show& show) {
 }
 
 std::vector<fs::path> write_missing_bundles(const Show& show) {
+  set_aside_other_shows(show);
   const Folder folder = read_folder(show);
   const std::optional<BundleFile> known = find_root(show, folder);
   const std::optional<ShowIdentity> identity = find_identity(show, folder);

@@ -15,8 +15,14 @@ ShowPtr parse_show(std::string_view text, const std::filesystem::path& origin, H
 
 Show parse_pinned_show(std::string_view text, const std::filesystem::path& origin, Hosts* hosts,
                        const Pins& pins) {
+  return read_draft(text, origin, hosts, pins, Reading::kNewFile).show;
+}
+
+Draft read_draft(std::string_view text, const std::filesystem::path& origin, Hosts* hosts, const Pins& pins,
+                 Reading reading) {
   const Setting file = Setting::parse(text, origin, hosts);
   Draft draft;
+  draft.reading = reading;
   draft.pins = pins;
   draft.show.name = file["name"].text();
   draft.show.secrets = file["secrets"].path("secrets");
@@ -40,12 +46,13 @@ Show parse_pinned_show(std::string_view text, const std::filesystem::path& origi
   check_sent_streams(draft);
   file.reject_unknown_keys();
   draft.show.digest = digest_of(draft.show);
-  return std::move(draft.show);
+  return draft;
 }
 
 ShowPtr load_show(const std::filesystem::path& file) {
   Hosts hosts(ask_briefly, "", IfUnknown::kStandIn);
-  return parse_show(read_text_file(file), file, &hosts);
+  return std::make_shared<const Show>(
+      read_draft(read_text_file(file), file, &hosts, {}, Reading::kInForce).show);
 }
 
 const NodeConfig& find_node(const Show& show, std::string_view name, Role role) {

@@ -1,6 +1,7 @@
 #include "show/version.h"
 
 #include "show/destination_numbers.h"
+#include "show/draft.h"
 #include "show/file_parts.h"
 #include "show/setting.h"
 #include "show/show_file.h"
@@ -45,11 +46,12 @@ Pins pins_of(const Show& show, const Pins& before) {
 
 /// Returns the show too, so that the caller can find its stills.
 std::pair<ShowFile, Show> pack(const std::string& text, const std::filesystem::path& origin,
-                               const ShowFile* in_force, const NameService& names) {
+                               const ShowFile* in_force, const NameService& names,
+                               Reading reading = Reading::kNewFile) {
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
-  Show show = parse_pinned_show(text, origin, &hosts, before.pins);
+  Show show = read_draft(text, origin, &hosts, before.pins, reading).show;
   ShowFile file{.text = without_marks(text),
                 .hosts = hosts.to_text(),
                 .pins = pins_of(show, before.pins),
@@ -59,7 +61,7 @@ std::pair<ShowFile, Show> pack(const std::string& text, const std::filesystem::p
 
 Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const LocalSettings& local) {
   Hosts hosts = Hosts::as_remembered(no_names, file.hosts + local.hosts);
-  Show show = parse_pinned_show(file.text, local.origin, &hosts, file.pins);
+  Show show = read_draft(file.text, local.origin, &hosts, file.pins, Reading::kInForce).show;
   lay_over(show, local);
   for (auto& [production_id, production] : show.productions) {
     if (const std::uint64_t* added = lookup(file.pins.added, production_id)) production.added = *added;
@@ -113,7 +115,7 @@ ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowF
   const auto ask_if_new = [&](const std::string& name) {
     return known.contains(name) ? std::nullopt : names(name);
   };
-  return pack(read_text_file(file), file, in_force, ask_if_new).first;
+  return pack(read_text_file(file), file, in_force, ask_if_new, Reading::kInForce).first;
 }
 
 ShowFile pack_show_text(const std::string& text, const ShowFile* in_force) {
@@ -130,6 +132,29 @@ ShowPtr read_show(const Version& version, const LocalSettings& local) {
     show.is_proposed_off_air = version.proposed->approval.is_off_air;
   }
   return std::make_shared<const Show>(std::move(show));
+}
+
+std::set<Path> paths_in_block(const ShowFile& file, const std::filesystem::path& origin, Id node) {
+  Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
+  const Draft draft = read_draft(file.text, origin, &hosts, file.pins, Reading::kInForce);
+  std::set<Path> paths;
+  for (Path path = kLan; path <= draft.show.paths; ++path) {
+    if (!draft.node_tables.at(node)[path == kLan ? "lan" : "path"]) paths.insert(path);
+  }
+  return paths;
+}
+
+std::optional<std::string> why_unreadable(const ShowFile& file, const std::filesystem::path& origin) try {
+  Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
+  read_draft(file.text, origin, &hosts, file.pins, Reading::kInForce);
+  return std::nullopt;
+} catch (const std::exception& error) {
+  return error.what();
+}
+
+std::optional<std::string> why_unreadable(const Version& version, const std::filesystem::path& origin) {
+  const std::optional<std::string> cause = why_unreadable(version.file, origin);
+  return cause || !version.proposed ? cause : why_unreadable(*version.proposed, origin);
 }
 
 }  // namespace framelock

@@ -87,7 +87,8 @@ bool is_approved(const ShowFile& file, ShowId show, const PublicKey& key);
 /// there is one, and its stills and addresses of hosts that cannot be found now.
 ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force,
                    const NameService& names = ask_briefly);
-/// The same, with no stills, which may be slow to read. Nor does it ask for a name that `in_force` has.
+/// The same for a copy of a file that may be in force. It reads no stills, which may be slow. Nor does it ask
+/// for a name that `in_force` has.
 ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
                                   const NameService& names = ask_briefly);
 /// The same with no disk or name service, so with no stills' files and no host names.
@@ -95,5 +96,11 @@ ShowFile pack_show_text(const std::string& text, const ShowFile* in_force = null
 
 /// Touches no disk or name service.
 ShowPtr read_show(const Version& version, const LocalSettings& local = {});
+/// The node's paths that have no `lan` or `path` entry of their own.
+std::set<Path> paths_in_block(const ShowFile& file, const std::filesystem::path& origin, Id node);
+
+/// Why a machine whose copy is at `origin` could not run a version that has this file. It does not throw.
+std::optional<std::string> why_unreadable(const ShowFile& file, const std::filesystem::path& origin);
+std::optional<std::string> why_unreadable(const Version& version, const std::filesystem::path& origin);
 
 }  // namespace framelock

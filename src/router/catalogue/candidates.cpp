@@ -38,15 +38,23 @@ bool Candidates::take(MonoTime now, Id from, const ApplyRequest& request) {
   }
   Candidate& candidate = candidates_.try_emplace(key, Candidate{request.file}).first->second;
   candidate.asked_at = now;
+  if (const auto cause = candidate.refusal->get(); !cause->empty()) {
+    const std::string objection = fmt::format("{} cannot read it: {}", node_.self().name, *cause);
+    node_.call(now, from, Topic::kApplyAnswer,
+               ApplyReply{key, {ApplyResult::kRefused, request.follows(), {objection}}});
+  }
   if (!candidate.held.empty()) return true;
 
   if (!candidate.fetch || (candidate.fetch->source != from && candidate.fetch->has_stalled(now)))
     candidate.fetch = versions.parts().fetch(now, from, request.file.parts());
   if (!candidate.fetch->is_done()) return true;
   candidate.held = std::exchange(candidate.fetch, nullptr)->held;
-  const auto make = [listing = candidate.listing, parts = candidate.held] {
+  const auto make = [listing = candidate.listing, parts = candidate.held, refusal = candidate.refusal,
+                     judge = versions.why_unreadable] {
     const auto file = assemble(listing, parts);
-    return file ? std::optional(encode(*file)) : std::nullopt;
+    const auto cause = file ? judge(*file) : std::nullopt;
+    if (cause) refusal->publish(*cause);
+    return file && !cause ? std::optional(encode(*file)) : std::nullopt;
   };
   candidate.save.emplace(versions.run_aside, records_, record_of(key), make,
                          node_.host().port(kControlThread));

@@ -12,6 +12,7 @@ class Candidates {
   Candidates(Node& node, Records& records, MonoTime now);
 
   /// Checks, fetches and saves the file, which must follow the node's newest version. It takes several calls.
+  /// It tells `from` if the file cannot be read here.
   /// False if the file does not have the approval of the show's key.
   bool take(MonoTime now, Id from, const ApplyRequest& request);
   /// For each file that is on disk, that is still being asked for, and that this router has yet to vouch for.
@@ -29,6 +30,8 @@ class Candidates {
     /// These two are set once it has all come.
     Parts held;
     std::optional<SavingRecord> save;  ///< Empty if it was read from the disk.
+    /// Why this router cannot read it. It is then never saved.
+    std::shared_ptr<Latest<std::string>> refusal = std::make_shared<Latest<std::string>>();
   };
 
   Node& node_;

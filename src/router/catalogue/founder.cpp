@@ -27,11 +27,12 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
     fetching_ = key_of(listing);
   }
   if (!fetch_->is_done()) return std::nullopt;
-  // Nothing is on air before the founding, so this thread has time to put the file together.
-  if (request.file.follows() == 0 && unopposed_ != fetching_) {
+  // A founding or an order is rare enough for this thread to put the file together.
+  if (unopposed_ != fetching_) {
     const auto file = assemble(listing, fetch_->held);
-    if (auto objection = file ? versions.object_to_founding(*file) : std::nullopt)
-      return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {*std::move(objection)}}}};
+    auto objection = file ? versions.why_unreadable(*file) : std::nullopt;
+    if (file && !objection && request.file.follows() == 0) objection = versions.object_to_founding(*file);
+    if (objection) return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {*std::move(objection)}}}};
     unopposed_ = fetching_;
   }
   if (request.is_agreed) {

@@ -1,0 +1,66 @@
+#include "cli/fetch_version.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include <cstring>
+
+#include "io/platform.h"
+#include "io/udp.h"
+#include "node/join.h"
+#include "node/versions.h"
+#include "show/input_error.h"
+
+namespace framelock {
+namespace {
+
+constexpr int kAskAgainMs = 300;
+
+Version checked_version(Version version, const Address& router, const ShowIdentity& show) {
+  if (version.show != show.id) {
+    throw InputError(fmt::format("{} runs show {}, and the bundle is for show {}", router.to_string(),
+                                 to_string(version.show), to_string(show.id)));
+  }
+  Parts parts;
+  const VersionListing listing = take_apart(version, parts);
+  if (!is_well_numbered(listing) || !is_approved(listing.file, show.id, show.key) ||
+      (listing.proposed && !is_approved(*listing.proposed, show.id, show.key))) {
+    throw InputError(
+        fmt::format("{} has a version that the bundle's key has not signed. If the key has been "
+                    "replaced, use a new bundle, once a file has been applied with that key",
+                    router.to_string()));
+  }
+  return version;
+}
+
+}  // namespace
+
+Version fetch_version(const Address& router, const BundleFile& bundle, Duration patience) {
+  Session session = 0;
+  std::memcpy(&session, draw_secret().data(), sizeof session);
+  JoinClient client(bundle.node, bundle.bundle, session);
+  const UdpSocket socket(Address{.v6 = router.v6}, {.gro = false});
+  ReceiveSpace space;
+  for (MonoTime heard = real_platform().now(); real_platform().now() - heard < patience;) {
+    const std::vector<Buffer> requests = client.requests();
+    for (const Buffer& request : requests) socket.send({kLan, router, request, request.size()});
+    pollfd waiting{socket.fd(), POLLIN};
+    for (std::size_t left = requests.size(); left > 0 && poll(&waiting, 1, kAskAgainMs) > 0;) {
+      socket.receive(space, [&](const Batch& batch, Duration /*age*/) {
+        if (client.hear(batch.bytes)) heard = real_platform().now();
+        left -= left > 0 ? 1 : 0;
+      });
+    }
+    if (client.is_unfounded())
+      throw InputError(router.to_string() +
+                       " has no version of the show yet; `framelock apply --new` founds it");
+    if (std::optional<Version> version = client.version())
+      return checked_version(*std::move(version), router, bundle.show);
+  }
+  throw InputError(
+      fmt::format("{} does not answer; it must be the address of a router, whose version of the show has "
+                  "this bundle's node",
+                  router.to_string()));
+}
+
+}  // namespace framelock

@@ -1,0 +1,38 @@
+#include "setup/own_note.h"
+
+namespace framelock {
+namespace {
+
+/// Each path had its own key, "bind PLACE", which was empty if the node bound the one in "address PLACE".
+LocalValues with_todays_keys(const LocalValues& old) {
+  LocalValues values;
+  for (const auto& [key, value] : old) {
+    if (key.starts_with("bind ")) {
+      const std::string* const text = lookup(old, "address" + key.substr(key.find(' ')));
+      const Address address = Address::parse(text != nullptr ? *text : "").value_or(Address{});
+      values[kBindSetting] += bind_word({address, Address::parse(value).value_or(address)}) + " ";
+    } else if (!key.starts_with("address ")) {
+      values[key] = value;
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+LocalValues OwnNote::settings() const {
+  LocalValues all = inherited;
+  all.insert(values.begin(), values.end());
+  return all;
+}
+
+OwnNote migrated(OwnNote note, const LocalValues& usual) {
+  if (note.old_seen.empty()) return note;
+  note.values = with_todays_keys(std::exchange(note.old_seen, {}));
+  note.inherited = differences(usual, note.values);
+  for (const auto& [key, value] : with_todays_keys(std::exchange(note.old_used, {})))
+    note.inherited.erase(key);
+  return note;
+}
+
+}  // namespace framelock
