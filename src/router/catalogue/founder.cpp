@@ -27,10 +27,13 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
     fetching_ = key_of(listing);
   }
   if (!fetch_->is_done()) return std::nullopt;
-  // Nothing is on air before the founding, so this thread has time to put the file together.
-  if (request.file.follows() == 0 && unopposed_ != fetching_) {
+  // A founding or an order is rare enough for this thread to put the file together.
+  if (unopposed_ != fetching_) {
     const auto file = assemble(listing, fetch_->held);
-    if (auto objection = file ? versions.object_to_founding(*file) : std::nullopt)
+    if (auto cause = file ? versions.why_unreadable(*file) : std::nullopt)
+      return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {*std::move(cause)}}}};
+    const bool is_first = file && request.file.follows() == 0;
+    if (auto objection = is_first ? versions.object_to_founding(*file) : std::nullopt)
       return FoundingReply{.answer = {{ApplyResult::kRefused, newest, {*std::move(objection)}}},
                            .last_run = versions.knows_last_file ? LastRun::kTakenFrom : LastRun::kUnknown};
     unopposed_ = fetching_;
