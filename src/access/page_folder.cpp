@@ -75,4 +75,9 @@ void PageFolder::write(const std::string& file, const PageBook& book) const {
   write_private_file(folder_ / file, std::string(bytes.begin(), bytes.end()));
 }
 
+void PageFolder::sync() const {
+  sync_folder(folder_);
+  sync_folders_above(folder_);
+}
+
 }  // namespace framelock

@@ -20,6 +20,8 @@ class PageFolder {
   PageBook read(const std::string& file) const;
   /// Returns once it is on the disk. Throws if it cannot be saved.
   void write(const std::string& file, const PageBook& book) const;
+  /// Puts on the disk the name of any file whose writing failed or was cut short. Throws if it cannot.
+  void sync() const;
 
  private:
   std::filesystem::path folder_;

@@ -21,8 +21,10 @@ PageKeeper::PageKeeper(Node& node)
 void PageKeeper::on_message(const Message& message) {
   auto body = decode<PageMessage>(message.body);
   if (!body) return;
-  enqueue([this, from = message.from, body = *std::move(body)] {
-    if (auto reply = sync_.on_message(from, body)) send(from, *reply);
+  node_.post([this, from = message.from, body = *std::move(body)](MonoTime now) {
+    enqueue([=, this] {
+      if (auto reply = sync_.on_message(now, from, body)) send(from, *reply);
+    });
   });
 }
 
@@ -38,8 +40,8 @@ void PageKeeper::poll(MonoTime now) {
     ++others;
     if (node_.link(now, id).up) linked.push_back(id);
   }
-  enqueue([this, linked, others] {
-    for (const auto& [router, ask] : sync_.poll(linked, others)) send(router, ask);
+  enqueue([this, now, linked, others] {
+    for (const auto& [router, ask] : sync_.poll(now, linked, others)) send(router, ask);
   });
 }
 

@@ -16,23 +16,25 @@ constexpr std::int64_t kPollsForAll = 2s / PageSync::kPollPeriod;
 
 }  // namespace
 
-std::vector<std::pair<Id, PageMessage>> PageSync::poll(const std::vector<Id>& linked, std::size_t others) {
+std::vector<std::pair<Id, PageMessage>> PageSync::poll(MonoTime now, const std::vector<Id>& linked, std::size_t others) {
   ++polls_;
+  started_ = started_.value_or(now);
   std::vector<std::pair<Id, PageMessage>> asks;
   std::size_t read = 0;
   bool is_copying = false;
   for (const Id router : linked) {
-    const auto known = sources_.find(router);
-    const Source source = known == sources_.end() ? Source{} : known->second;
+    Source& source = sources_[router];
     read += source.is_read ? 1 : 0;
-    is_copying = is_copying || (known != sources_.end() && !source.is_read);
-    if (!source.is_read || polls_ % kPollsBetweenAsks == 0) asks.emplace_back(router, source.cursor);
+    is_copying = is_copying || (source.cursor != PageCursor{} && !source.is_read);
+    if (source.is_read && polls_ % kPollsBetweenAsks != 0) continue;
+    asks.emplace_back(router, source.cursor);
+    source.asked = source.asked.value_or(now);
   }
   if (read == others || (read > 0 && !is_copying && polls_ >= kPollsForAll)) has_caught_up_ = true;
   return asks;
 }
 
-std::optional<PageMessage> PageSync::on_message(Id from, PageMessage message) {
+std::optional<PageMessage> PageSync::on_message(MonoTime now, Id from, PageMessage message) {
   if (const auto* cursor = std::get_if<PageCursor>(&message)) return copies_after(*cursor);
   if (const auto* copies = std::get_if<PageCopies>(&message)) return take(from, *copies);
   if (!has_caught_up_) return std::nullopt;
@@ -40,6 +42,10 @@ std::optional<PageMessage> PageSync::on_message(Id from, PageMessage message) {
   const std::string file = PageFolder::file_of(exchange.operator_name);
   const bool is_overtaken = exchange.only_onto && *exchange.only_onto != folder_.read(file).digest();
   exchange.book = keep(file, is_overtaken ? PageBook{} : exchange.book);
+  exchange.running_for = now - started_.value_or(now);
+  for (const auto& [router, source] : sources_) {
+    if (source.copied) exchange.copied_ago[router] = now - *source.copied;
+  }
   return message;
 }
 
@@ -47,10 +53,15 @@ PageBook PageSync::keep(const std::string& file, const PageBook& offered) {
   const PageBook saved = folder_.read(file);
   PageBook merged = saved;
   merged.merge(offered);
-  if (merged != saved) {
+  std::uint64_t& on_disk = on_disk_.try_emplace(file, saved.digest()).first->second;
+  const bool is_in_doubt = saved.digest() != on_disk;
+  if (merged != saved || is_in_doubt) {
     folder_.write(file, merged);
     note_change(file);
   }
+  if (is_in_doubt || !is_synced_) folder_.sync();
+  is_synced_ = true;
+  on_disk = merged.digest();
   return merged;
 }
 
@@ -85,9 +96,11 @@ std::optional<PageMessage> PageSync::take(Id from, const PageCopies& copies) {
   for (const auto& [file, book] : copies.books) {
     if (PageFolder::is_file(file)) keep(file, book);
   }
-  source = {copies.next, source.is_read || copies.is_last};
-  if (copies.is_last) return std::nullopt;
-  return source.cursor;
+  source.cursor = copies.next;
+  if (!copies.is_last) return source.cursor;
+  source.is_read = true;
+  if (source.asked) source.copied = std::exchange(source.asked, std::nullopt);
+  return std::nullopt;
 }
 
 }  // namespace framelock

@@ -39,6 +39,12 @@ std::vector<PageSave> standing(const PageBook& book) {
   return all;
 }
 
+bool has_replaced(const PageBook& book, const PageSave& save) {
+  if (save.author == 0) return book.replaced.contains(save.id());
+  const auto last = book.seen.find(save.author);
+  return last != book.seen.end() && last->second >= save.version && std::ranges::count(book.saves, save) == 0;
+}
+
 }  // namespace
 
 std::uint64_t PageSave::id() const {
@@ -70,26 +76,23 @@ void PageBook::merge(const PageBook& other) {
   for (const auto& [id, version] : other.replaced) replaced[id] = std::max(replaced[id], version);
   std::set<PageSave> both(saves.begin(), saves.end());
   both.insert(other.saves.begin(), other.saves.end());
-  std::erase_if(both, [&](const PageSave& save) { return replaced.contains(save.id()); });
+  std::erase_if(both, [&](const PageSave& save) { return has_replaced(*this, save) || has_replaced(other, save); });
   saves.assign(both.rbegin(), both.rend());
-
-  std::set<std::pair<std::uint64_t, std::uint64_t>> by_age;
-  for (const auto& [id, version] : replaced) by_age.emplace(version, id);
-  for (; by_age.size() > kMaxReplacedSaves; by_age.erase(by_age.begin()))
-    replaced.erase(by_age.begin()->second);
+  for (const auto& [author, version] : other.seen) seen[author] = std::max(seen[author], version);
 }
 
-void PageBook::edit(const Pages& edits, std::uint64_t time) {
+void PageBook::edit(const Pages& edits, std::uint64_t time, std::uint64_t author) {
   if (edits.empty()) return;
   std::uint64_t version = std::max<std::uint64_t>(time, 1);
   for (const PageSave& save : saves) version = std::max(version, save.version + 1);
   for (const auto& [id, replaced_at] : replaced) version = std::max(version, replaced_at + 1);
+  for (const auto& [id, last] : seen) version = std::max(version, last + 1);
 
   // "Goals (2)" is saved under that name, so that it does not turn into "Goals" when that one is deleted.
   const Pages before = pages();
   Pages wanted = edits;
   wanted.insert(before.begin(), before.end());
-  PageBook change;
+  PageBook change{.seen = {{author, version}}};
   std::set<std::string> untouched;
   for (const PageSave& save : standing(*this)) {
     if (!edits.contains(save.name) && before.at(save.name) == save.cameras) untouched.insert(save.name);
@@ -98,13 +101,14 @@ void PageBook::edit(const Pages& edits, std::uint64_t time) {
     return untouched.contains(name) && before.at(name) == cameras;
   };
   for (const PageSave& save : saves) {
-    if (!stays(save.name, save.cameras)) change.replaced[save.id()] = version;
+    if (save.author == 0 && !stays(save.name, save.cameras)) change.replaced[save.id()] = version;
   }
+  std::erase_if(saves, [&](const PageSave& save) { return !stays(save.name, save.cameras); });
   for (const auto& [name, page] : entries) {
     if (!page.cameras.empty() && !stays(name, page.cameras)) change.entries[name] = {page.version + 1, {}};
   }
   for (const auto& [name, cameras] : wanted) {
-    if (!cameras.empty() && !untouched.contains(name)) change.saves.push_back({version, name, cameras});
+    if (!cameras.empty() && !untouched.contains(name)) change.saves.push_back({version, name, cameras, author});
   }
   merge(change);
 }

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "time/time.h"
 #include "wire/id.h"
 
 namespace framelock {
@@ -14,9 +15,6 @@ namespace framelock {
 inline constexpr std::size_t kMaxPages = 32;  ///< Of one operator.
 inline constexpr std::size_t kMaxPageCameras = 24;
 inline constexpr std::size_t kMaxPageNameBytes = 160;
-/// Of one operator. A router that misses more edits than this may bring back, beside the present pages, those
-/// that the earliest edits replaced.
-inline constexpr std::size_t kMaxReplacedSaves = 500;
 
 /// By name. A camera keeps its id through a rename.
 using Pages = std::map<std::string, std::vector<Id>>;
@@ -33,6 +31,7 @@ struct PageSave {
   std::uint64_t version = 0;  ///< Higher than all that its edit had seen.
   std::string name;
   std::vector<Id> cameras;
+  std::uint64_t author = 0;  ///< It is 0 for a save of a release that had no authors.
 
   auto operator<=>(const PageSave&) const = default;
   /// The same on every router and in every release.
@@ -43,13 +42,17 @@ struct PageSave {
 ///
 /// A save stands until an edit that has seen it replaces it. So two saves of one page that were made apart,
 /// as on the two sides of a broken network, both stand, and the earlier is shown as "Goals (2)".
+///
+/// Each edit has an **author**, a number that stands for a run of edits of which each has seen the one before.
+/// One version for each author so tells all the saves that a book has seen. If it lacks one, that was replaced.
 struct PageBook {
   std::map<std::string, OlderPage> entries;  ///< Those of earlier releases. None is ever added.
   /// Format 1 had one version for all pages, and no record of deletions. So only the newest such book counts.
   std::uint64_t format1_version = 0;
   std::vector<PageSave> saves;  ///< Those that stand, the newest first.
-  /// By a save's id, the version of the edit that replaced it.
+  /// By the id of a save that has no author, the version of the edit that replaced it.
   std::map<std::uint64_t, std::uint64_t> replaced;
+  std::map<std::uint64_t, std::uint64_t> seen;  ///< By author, the version of its last edit.
 
   bool operator==(const PageBook&) const = default;
 
@@ -59,8 +62,8 @@ struct PageBook {
   /// Takes in the other's saves and replacements.
   void merge(const PageBook& other);
   /// Each replaces the page of its name, or deletes it if it has no cameras. Their version is at least
-  /// `time`.
-  void edit(const Pages& edits, std::uint64_t time);
+  /// `time`. The author is not 0, and this book has seen all its earlier edits.
+  void edit(const Pages& edits, std::uint64_t time, std::uint64_t author);
 };
 
 struct PageEdits {
@@ -78,6 +81,10 @@ struct PageExchange {
   PageBook book;
   /// The router takes the offer only if this is the digest of its own book.
   std::optional<std::uint64_t> only_onto;
+  /// In an answer: what the router confirmed longer ago than this, its disk may have lost.
+  Duration running_for{};
+  /// In an answer: by router, how long ago it last copied all of that one's books.
+  std::map<Id, Duration> copied_ago;
 };
 
 /// A router asks another for the books that changed after that revision of that run's folder.

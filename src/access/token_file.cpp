@@ -88,6 +88,7 @@ template <class Edit>
 void edit_tokens(const Show& show, const Edit& edit) {
   const Descriptor folder(checked(open(show.secrets.c_str(), O_RDONLY | O_CLOEXEC), show.secrets));
   checked(flock(folder.get(), LOCK_EX), show.secrets);
+  sync_folder(show.secrets);  // What an edit that failed has left must not pass for saved.
   KnownTokens tokens = read_tokens(show);
   edit(tokens);
   write_secret_file(token_file(show.secrets), text_to_edit(tokens));

@@ -31,7 +31,14 @@ bool DeskPages::on_message(MonoTime now, const Message& message) {
   if (answer == nullptr) return false;
   Queue* queue = lookup(queues_, answer->operator_name);
   if (queue == nullptr || queue->round.number != answer->number) return true;
-  queue->round.answers[message.from] = std::move(answer->book);
+  Round& round = queue->round;
+  round.answers[message.from] = std::move(answer->book);
+  // The answer was made at some time in this round. Each takes the end that is the worse for it.
+  round.last_start = std::max(round.last_start, now - answer->running_for);
+  for (const auto& [router, ago] : answer->copied_ago) {
+    MonoTime& copied = round.copied.try_emplace(router, MonoTime::min()).first->second;
+    copied = std::max(copied, round.began - ago);
+  }
   next_look_ = now;
   return true;
 }
@@ -61,17 +68,17 @@ void DeskPages::advance(MonoTime now, const std::string& operator_name, Queue& q
     return begin_round(now, queue, {Step::kWrite, round.offered, round.may_be_old});
   }
   std::vector<Id> awaited;
-  std::size_t unheard = 0;
+  std::vector<Id> unheard;
   for (const auto& [id, node] : node_.show().nodes) {
     if (node.role != Role::kRouter || round.answers.contains(id)) continue;
-    ++unheard;
+    unheard.push_back(id);
     if (node_.link(now, id).up) awaited.push_back(id);
   }
   if (round.answers.size() < kDisksNeeded || (!awaited.empty() && is_patient)) {
     if (now >= round.began + kGiveUp) return finish(now, queue, Failure::kNoRouters, {});
     return ask(now, operator_name, round, awaited);
   }
-  if (round.step == Step::kRead) return take_reading(now, queue, unheard);
+  if (round.step == Step::kRead) return take_reading(now, operator_name, queue, unheard);
   finish(now, queue, Failure::kNone, {round.offered, round.may_be_old});
 }
 
@@ -83,7 +90,7 @@ void DeskPages::ask(MonoTime now, const std::string& operator_name, Round& round
   for (const Id router : routers) node_.send(now, router, Topic::kPages, offer);
 }
 
-void DeskPages::take_reading(MonoTime now, Queue& queue, std::size_t unheard) {
+void DeskPages::take_reading(MonoTime now, const std::string& operator_name, Queue& queue, const std::vector<Id>& unheard) {
   const Round& round = queue.round;
   const PageEdits& edits = queue.jobs.front().edits;
   PageBook book;
@@ -93,10 +100,19 @@ void DeskPages::take_reading(MonoTime now, Queue& queue, std::size_t unheard) {
   const std::size_t most = std::max(kMaxPages, book.pages().size());
   // Of two saves that were made apart, the later keeps the page's name.
   const Timebase& timebase = node_.timebase();
-  book.edit(edits.pages, timebase.locked ? timebase.show(round.began).time_since_epoch() / 1us : 0);
+  if (!edits.pages.empty()) {
+    Author& author = authors_[operator_name];
+    const std::uint64_t* last = lookup(book.seen, author.id);
+    if (last == nullptr || *last != author.version) author.id = node_.host().random() | 1;
+    book.edit(edits.pages, timebase.locked ? timebase.show(round.began).time_since_epoch() / 1us : 0, author.id);
   if (book.pages().size() > most) return finish(now, queue, Failure::kTooManyPages, {});
+    author.version = book.seen.at(author.id);
+  }
 
-  const bool may_be_old = unheard >= kDisksNeeded;
+  // A router that has started since a silent one was last copied may have lost an edit that only those two had.
+  const bool may_be_old = unheard.size() >= kDisksNeeded || std::ranges::any_of(unheard, [&](Id router) {
+    return !round.copied.contains(router) || round.copied.at(router) < round.last_start;
+  });
   if (std::ranges::all_of(round.answers, [&](const auto& answer) { return answer.second == book; }))
     return finish(now, queue, Failure::kNone, {book, may_be_old});
   if (edits.pages.empty()) return begin_round(now, queue, {Step::kWrite, book, may_be_old});

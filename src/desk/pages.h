@@ -18,7 +18,7 @@ class DeskPages {
   enum class Failure : std::uint8_t { kNone, kTooManyPages, kChanged, kBusy, kNoRouters };
   struct Reading {
     PageBook book;  ///< Two disks now hold it.
-    /// So many routers have not answered that an edit may have been confirmed by those alone.
+    /// A confirmed edit may now be held only by routers that have not answered.
     bool may_be_old = false;
   };
   using Done = std::function<void(Failure, const Reading&)>;
@@ -49,6 +49,8 @@ class DeskPages {
     std::map<Id, PageBook> answers;
     MonoTime began;
     MonoTime next_ask;
+    MonoTime last_start = MonoTime::min();  ///< Of any router that has answered.
+    std::map<Id, MonoTime> copied;          ///< By router, when one that has answered last copied it.
   };
   /// An operator's jobs take turns, so that no edit undoes another. The round is for the first.
   struct Queue {
@@ -56,15 +58,22 @@ class DeskPages {
     Round round;
   };
 
+  /// As in PageBook.
+  struct Author {
+    std::uint64_t id = 0;
+    std::uint64_t version = 0;  ///< Of its last edit, which may have reached no router, or only some.
+  };
+
   void begin_round(MonoTime now, Queue& queue, Round round);
   void advance(MonoTime now, const std::string& operator_name, Queue& queue);
   void ask(MonoTime now, const std::string& operator_name, Round& round, const std::vector<Id>& routers);
-  void take_reading(MonoTime now, Queue& queue, std::size_t unheard);
+  void take_reading(MonoTime now, const std::string& operator_name, Queue& queue, const std::vector<Id>& unheard);
   void take_verdict(MonoTime now, Queue& queue, const PageBook& judges);
   void finish(MonoTime now, Queue& queue, Failure failure, const Reading& reading);
 
   Node& node_;
   std::map<std::string, Queue> queues_;  ///< By operator.
+  std::map<std::string, Author> authors_;  ///< By operator.
   MonoTime next_look_;
 };
 

@@ -41,7 +41,8 @@ std::optional<Sealed> read_sealed(const fs::path& file) {
 
 void write(const fs::path& folder, const RecordSave& save) {
   if (!save.value) {
-    if (fs::remove(file_of(folder, save.name))) sync_folder(folder);
+    fs::remove(file_of(folder, save.name));
+    sync_folder(folder);  // An earlier try may have removed it, and then failed here.
     return;
   }
   Sealed sealed{.name = save.name, .value = *save.value};

@@ -286,8 +286,14 @@ void PatchBay::save() {
     }
     save_error_.clear();
   } catch (const std::runtime_error& error) {
-    save_error_ = error.what();
+    note_failed_save(error);
   }
+}
+
+/// The file may now hold either text, so the next save must not be skipped.
+void PatchBay::note_failed_save(const std::runtime_error& error) {
+  saved_.clear();
+  save_error_ = error.what();
 }
 
 void PatchBay::connect() {
@@ -394,23 +400,35 @@ std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches,
   return answers;
 }
 
+/// The request is on the disk already, and a start would make it again. So it need not wait for a save.
 void PatchBay::poll(ShowTime now) {
+  const auto is_due = [&](const PatchBay& bay) { return bay.due().value_or(ShowTime::max()) <= now; };
+  if (!is_due(*this)) return;
+  PatchBay next = trial();
+  while (is_due(next)) next.make_first_due(now);
+  next.save_ = save_;
+  next.saved_ = saved_;
+  *this = std::move(next);
+  save();
+}
+
+void PatchBay::make_first_due(ShowTime now) {
+  const std::optional<ShowTime> first = this->due();
   Batch due;
   Batch unmade;
   for (auto& [key, staged] : staged_) {
-    if (!staged.activation.is_scheduled() || staged.activation.time > now) continue;
+    if (!staged.activation.is_scheduled() || staged.activation.time != first) continue;
     due[key] = staged;
     due[key].activation.time = now;
     due[key].order += to_verdict(now - staged.activation.time, true);
     unmade[key] = {staged.parameters, {}, staged.order + to_verdict(now - staged.activation.time, false)};
     staged.activation = {};
   }
-  Refusals broken;
-  judge(due, broken, in_use_elsewhere_);
-  Refusals refusals = broken;
+  Refusals refusals;
+  judge(due, refusals, in_use_elsewhere_);
   activate(due, refusals);
   // A refusal is recorded, or a twin that was down would make it whenever it came back.
-  std::erase_if(unmade, [&](const auto& entry) { return !broken.contains(entry.first); });
+  std::erase_if(unmade, [&](const auto& entry) { return !refusals.contains(entry.first); });
   schedule(unmade, refusals);
   for (const auto& [key, refusal] : refusals) troubles_[key] = not_made(refusal.what());
 }
@@ -482,6 +500,7 @@ bool PatchBay::commit(const Connections& active, Batch staged, CalledOffs called
     save_(text);
   } catch (const std::runtime_error& error) {
     for (const auto& entry : batch) refusals.try_emplace(entry.first, error.what(), 500);
+    note_failed_save(error);
     return false;
   }
   saved_ = std::move(text);

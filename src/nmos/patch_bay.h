@@ -28,6 +28,8 @@ class PatchBay {
   }
   /// Saves the record, if it has changed. A failure is reported.
   void save();
+  /// Whether the last save failed, and so is to be tried again.
+  bool is_unsaved() const { return !save_error_.empty(); }
 
   /// What this receiver and its twin send, or are scheduled to.
   std::vector<SentStream> sent() const;
@@ -49,7 +51,7 @@ class PatchBay {
   /// other receivers have `sent`.
   std::vector<Answer> patch(const std::vector<Patch>& patches, ShowTime now,
                             std::span<const SentStream> elsewhere = {});
-  /// Makes the scheduled activations that are due.
+  /// Makes the scheduled activations that are due, in the order of their times.
   void poll(ShowTime now);
   /// When the next one is.
   std::optional<ShowTime> due() const;
@@ -102,6 +104,9 @@ class PatchBay {
   void give_way(const Stream& stream, const std::string& cause, std::span<const SentStream> elsewhere = {});
   /// Gives way, if any of `in_use_elsewhere_` is later and in its way.
   bool yield(const Stream& stream);
+  /// Those with the earliest time are judged together.
+  void make_first_due(ShowTime now);
+  void note_failed_save(const std::runtime_error& error);
   void settle();
   void connect();
   Record record_of(const Connections& active, const Batch& staged, const CalledOffs& called_off) const;

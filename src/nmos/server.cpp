@@ -25,6 +25,7 @@ namespace {
 /// While an activation is scheduled, since the host's clock may step.
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kSurveyInterval = 5s;
+constexpr Duration kSaveRetryInterval = 1s;
 constexpr Duration kRegistryInterval = 100ms;
 constexpr Duration kTwinInterval = 250ms;
 constexpr Duration kLookoutInterval = 500ms;
@@ -75,6 +76,7 @@ class Server::Parts final : private http::Handler {
   void start(std::function<void(const ShowPtr&)> connect) {
     connect_ = std::move(connect);
     thread_.every(kSurveyInterval, [this] { survey(); });
+    thread_.every(kSaveRetryInterval, [this] { retry_save(); });
     thread_.post([this] { look_out(); });
     thread_.every(kLookoutInterval, [this] { look_out(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
@@ -234,6 +236,12 @@ class Server::Parts final : private http::Handler {
     timer_.async_wait([this](boost::system::error_code cancelled) {
       if (!cancelled) poll();
     });
+  }
+
+  void retry_save() {
+    if (!bay_.is_unsaved()) return;
+    bay_.save();
+    publish();
   }
 
   /// Interfaces and routes may come up after the node.

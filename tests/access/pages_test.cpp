@@ -96,10 +96,11 @@ class PagesOfAnOperator : public testing::Test {
  private:
   static constexpr Duration kStep = 10ms;
 
+  MonoTime now() const { return MonoTime(steps_ * kStep); }
   void serve(const std::string& router) {
     for (const Message& message : std::exchange(rig_.node(router).inbox, {})) {
       if (message.topic != Topic::kPages || !up_.contains(router)) continue;
-      const auto reply = routers_.at(router).on_message(message.from, *decode<PageMessage>(message.body));
+      const auto reply = routers_.at(router).on_message(now(), message.from, *decode<PageMessage>(message.body));
       if (!reply) continue;
       DeskPages& desk = desks_.at(rig_.show->name_of(message.from));
       EXPECT_TRUE(desk.on_message(rig_.machine(rig_.show->name_of(message.from)).now(),
@@ -112,9 +113,9 @@ class PagesOfAnOperator : public testing::Test {
     for (const std::string& other : up_) {
       if (other != router) linked.push_back(id_of(other));
     }
-    for (const auto& [other, ask] : routers_.at(router).poll(linked, all_routers().size() - 1))
-      routers_.at(router).on_message(other,
-                                     *routers_.at(rig_.show->name_of(other)).on_message(id_of(router), ask));
+    for (const auto& [other, ask] : routers_.at(router).poll(now(), linked, all_routers().size() - 1))
+      routers_.at(router).on_message(now(), other,
+                                     *routers_.at(rig_.show->name_of(other)).on_message(now(), id_of(router), ask));
   }
 
   Scratch scratch_;
@@ -245,7 +246,7 @@ TEST_F(PagesOfAnOperator, AreKeptForAnyNumberOfOperatorsAndNotToldFromHalfACopy)
   constexpr int kOperators = 1100;
   edit({kGoals});
   PageBook book;
-  book.edit({{std::string(kMaxPageNameBytes, 'x'), {Id{1}}}}, 1);
+  book.edit({{std::string(kMaxPageNameBytes, 'x'), {Id{1}}}}, 1, 1);
   const auto file = [&](int number) {
     return folder("london/r1") / PageFolder::file_of(std::to_string(number));
   };
@@ -322,17 +323,44 @@ TEST_F(PagesOfAnOperator, AreLimitedInNumber) {
   EXPECT_EQ(edit(), std::pair(kNone, most));
 }
 
-TEST(PageBook, RemembersOnlyTheLatestReplacements) {
+TEST(PageBook, DoesNotGrowWithItsEditsAndForgetsNone) {
   PageBook book;
-  book.edit(kGoals, 0);
-  for (std::size_t number = 0; number < 2 * kMaxReplacedSaves; ++number) {
-    book.edit({{std::to_string(number), {Id{1}}}}, 0);
+  book.edit(kBoth, 0, 1);
+  PageBook apart = book;
+  apart.edit({{"Apart", {Id{4}}}}, 0, 2);
+  book.edit({{"Benches", {}}}, 0, 1);
+  for (int number = 0; number < 1000; ++number) {
+    book.edit({{std::to_string(number), {Id{1}}}}, 0, 1);
     const PageBook before = book;
-    book.edit({{std::to_string(number), {}}}, 0);
+    book.edit({{std::to_string(number), {}}}, 0, 1);
     book.merge(before);
   }
   EXPECT_EQ(book.pages(), kGoals);
-  EXPECT_EQ(book.replaced.size(), kMaxReplacedSaves);
+  EXPECT_LT(encode(book).size(), 100);
+  book.merge(apart);
+  EXPECT_EQ(book.pages(), (Pages{*kGoals.begin(), {"Apart", {Id{4}}}}));
+}
+
+TEST(PageBook, ASaveWithNoAuthorStaysDeleted) {
+  const PageBook old{.saves = {{7, "Goals", {Id{1}}}}};
+  PageBook book = old;
+  book.edit({{"Goals", {}}}, 0, 1);
+  book.merge(old);
+  EXPECT_EQ(book.pages(), Pages{});
+}
+
+TEST_F(PagesOfAnOperator, AreMarkedAsPerhapsOldIfOneOfAnEditsDisksIsLostAndTheOtherAway) {
+  up_ = all_routers();
+  run(3s);
+  up_ = {"london/r1", "london/r2"};
+  ASSERT_EQ(edit({kGoals}), std::pair(kNone, kGoals));
+  run(100ms);
+  replace_disk("london/r1");
+  up_ = all_routers();
+  up_.erase("london/r2");
+  run(3s);
+  EXPECT_EQ(edit(), std::pair(kNone, Pages{}));
+  EXPECT_TRUE(may_be_old_);
 }
 
 TEST(PageBook, ASecondSaveOfALongNameCanBeNamedInAnEdit) {
@@ -340,8 +368,8 @@ TEST(PageBook, ASecondSaveOfALongNameCanBeNamedInAnEdit) {
   while (name.size() + 2 <= kMaxPageNameBytes) name += "é";
   PageBook one;
   PageBook other;
-  one.edit({{name, {Id{1}}}}, 1);
-  other.edit({{name, {Id{2}}}}, 2);
+  one.edit({{name, {Id{1}}}}, 1, 1);
+  other.edit({{name, {Id{2}}}}, 2, 2);
   one.merge(other);
   EXPECT_EQ(one.pages(), (Pages{{name, {Id{2}}}, {name.substr(0, 155) + " (2)", {Id{1}}}}));
 }
@@ -364,7 +392,7 @@ TEST(PageBook, InAnyOrderOfEditsAndCopiesASaveGoesOnlyByAnEditThatSawIt) {
       if (const auto old = expected.extract(name)) seen_and_replaced.insert(old.mapped().front());
       const bool deletes = dice() % 4 == 0;
       if (!deletes) expected[name] = {*made.insert(Id{step}).first};
-      book.edit({{name, deletes ? std::vector<Id>() : expected[name]}}, dice() % 50);
+      book.edit({{name, deletes ? std::vector<Id>() : expected[name]}}, dice() % 50, 1 + (&book - books.data()));
       ASSERT_EQ(book.pages(), expected) << seed;
     }
     for (int turn = 0; turn < 5; ++turn) books.at((turn + 1) % 3).merge(books.at(turn % 3));
@@ -379,7 +407,7 @@ TEST_F(PagesOfAnOperator, AreNotLostToThoseOfASparesRehearsal) {
   edit({kGoals}, "carla");
   const std::string file = PageFolder::file_of("carla");
   PageBook rehearsed;
-  rehearsed.edit({{"Goals", {Id{3}}}}, PageFolder(folder("london/r3")).read(file).saves.at(0).version + 1);
+  rehearsed.edit({{"Goals", {Id{3}}}}, PageFolder(folder("london/r3")).read(file).saves.at(0).version + 1, 1);
   PageFolder(folder("london/r3")).write(file, rehearsed);
   restart("london/r3");
   run(3s);

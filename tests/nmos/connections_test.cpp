@@ -304,6 +304,28 @@ TEST_F(NmosSender, AScheduledActivationOutlastsARestartAndSoDoesItsCancel) {
   }
 }
 
+TEST_F(NmosSender, ActivationsThatWereMissedAreMadeInTheOrderOfTheirTimes) {
+  ASSERT_EQ(node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "9:0")).status, 202);
+  ASSERT_EQ(node_.patch("world/out1/data", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0")).status, 202);
+  PlantNode restarted("h/receiver");
+  restarted.bay.restore(node_.disk);
+  restarted.bay.poll(node_.now + 1h);
+  EXPECT_EQ(sent_to(restarted, "world/out1/data"), "239.1.1.1:5004");
+  EXPECT_EQ(sent_to(restarted, "world/out1"), "239.20.1.1:5004");
+}
+
+TEST_F(NmosSender, AScheduledActivationIsMadeOnAFullDiskAndSavedLater) {
+  node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0"));
+  node_.is_disk_full = true;
+  node_.bay.poll(node_.now + 8s);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
+  EXPECT_THAT(alarms_of(node_), ElementsAre("no space"));
+  node_.is_disk_full = false;
+  node_.bay.save();
+  EXPECT_EQ(node_.disk, node_.bay.record());
+  EXPECT_THAT(alarms_of(node_), IsEmpty());
+}
+
 TEST_F(NmosSender, SchedulesAndCancelsNothingUnlessThatIsSaved) {
   const Json move = scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0");
   EXPECT_EQ(node_.patch("world/out1", move).status, 202);

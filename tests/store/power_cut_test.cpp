@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "access/page_sync.h"
 #include "io/store.h"
 #include "show/input_error.h"
 #include "show/private_file.h"
@@ -105,6 +106,33 @@ TEST(PowerCut, ASaveWhoseFolderCannotBeSyncedFailsAndIsNotFoundLater) {
   disk.error_of_folders = EINVAL;  // The file system has no such sync.
   write_private_file(disk.path() / "new", "after");
   EXPECT_EQ(read_text_file(disk.path() / "new"), "after");
+}
+
+TEST(PowerCut, APageWhoseSaveAndUndoBothFailedIsOnTheDiskOnceARetryIsConfirmed) {
+  for (const bool restarts : {false, true}) {
+    VolatileDisk disk;
+    PageSync router(PageFolder(disk.path() / "pages"), 1);
+    PageBook book;
+    const auto offer = [&] {
+      router.poll({}, {}, 0);
+      return router.on_message({}, Id{}, PageExchange{1, "anna", book}).has_value();
+    };
+    book.edit({{"Goals", {Id{1}}}}, 0, 1);
+    ASSERT_TRUE(offer());
+    book.edit({{"Goals", {Id{2}}}}, 0, 1);
+    disk.syncs_left = 1;
+    EXPECT_THROW(offer(), InputError);
+    disk.syncs_left = -1;
+    if (restarts) router = PageSync(PageFolder(disk.path() / "pages"), 2);
+    ASSERT_TRUE(offer());
+    disk.confirm();
+    for (const VolatileDisk::Remains& remains : disk.power_cuts()) {
+      if (remains.confirmed == 0) continue;
+      const Scratch after;
+      remains.copy_to(after.path());
+      EXPECT_EQ(PageFolder(after.path() / "pages").read(PageFolder::file_of("anna")), book) << restarts;
+    }
+  }
 }
 
 }  // namespace

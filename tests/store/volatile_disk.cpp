@@ -37,6 +37,11 @@ int sync_or_pass_on(int descriptor, long call) {
     errno = disk->error_of_folders;
     return -1;
   }
+  if (disk->syncs_left == 0) {
+    errno = EIO;
+    return -1;
+  }
+  if (disk->syncs_left > 0) --disk->syncs_left;
   disk->sync(descriptor);
   return 0;
 }
