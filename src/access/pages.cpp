@@ -92,7 +92,7 @@ void PageBook::edit(const Pages& edits, std::uint64_t time, std::uint64_t author
   const Pages before = pages();
   Pages wanted = edits;
   wanted.insert(before.begin(), before.end());
-  PageBook change{.seen = {{author, version}}};
+  PageBook change;
   std::set<std::string> untouched;
   for (const PageSave& save : standing(*this)) {
     if (!edits.contains(save.name) && before.at(save.name) == save.cameras) untouched.insert(save.name);
@@ -111,6 +111,7 @@ void PageBook::edit(const Pages& edits, std::uint64_t time, std::uint64_t author
     if (!cameras.empty() && !untouched.contains(name)) change.saves.push_back({version, name, cameras, author});
   }
   merge(change);
+  seen[author] = version;
 }
 
 }  // namespace framelock

@@ -19,6 +19,7 @@
 #include "show/private_file.h"
 #include "show/read_failure.h"
 #include "show/secrets.h"
+#include "show/setting.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -58,8 +59,10 @@ std::string text_to_edit(const KnownTokens& tokens) {
   return list.dump(2) + "\n";
 }
 
-KnownTokens read_any(const fs::path& file) {
-  const std::string text = read_private_file(file);
+/// A node's copies hold only hashes, and are read whatever their modes: to pass one over would undo its
+/// withdrawals.
+KnownTokens read_any(const fs::path& file, bool must_be_private = false) {
+  const std::string text = must_be_private ? read_private_file(file) : read_text_file(file);
   try {
     return parse_tokens(text);
   } catch (const std::exception& error) {
@@ -180,7 +183,7 @@ KnownTokens parse_tokens(std::string_view text) {
 }
 
 KnownTokens read_token_file(const fs::path& secrets) {
-  return fs::exists(token_file(secrets)) ? read_any(token_file(secrets)) : KnownTokens{};
+  return fs::exists(token_file(secrets)) ? read_any(token_file(secrets), true) : KnownTokens{};
 }
 
 TokenTable read_token_copy(const Show& show, const NodeConfig& node) {

@@ -36,6 +36,8 @@ struct Response {
   /// If set, the body is only a first part. The server calls this when it has sent that, and is given the
   /// next part in the same form. A part with another status is sent, and the response is then broken off.
   std::function<void(std::function<void(Response)>)> rest;
+  std::shared_ptr<void>
+      held;  ///< The server lets go of it once the body has been sent, or its client has gone.
 };
 
 /// One end of a WebSocket. Any thread may call it, and messages leave in the order of the calls.

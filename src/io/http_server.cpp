@@ -276,6 +276,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     co_await stream.async_accept(request, into(error));
     std::string reason = error.message();
     if (!error) reason = co_await socket->read_all(events, date);
+    if (reason == make_error_code(beast::websocket::error::message_too_big).message())
+      server_->handler.count_refusal("too_large");
     events.on_close(reason);
   }
 

@@ -144,12 +144,17 @@ bool is_where_file_has_it(const Stream& stream, const Connection& connection) {
 
 Json parse_json(std::string_view text) {
   constexpr int kMaxDepth = 16;
-  const auto limit_depth = [](int depth, Json::parse_event_t /*event*/, const Json& /*value*/) {
-    if (depth > kMaxDepth) throw Refusal("the JSON is nested too deeply");
-    return true;
-  };
-  Json json = Json::parse(text, limit_depth, false);
+  // With a callback, the library would take time that is quadratic in the number of objects.
+  Json json = Json::parse(text, nullptr, false);
   require(!json.is_discarded(), "it is not JSON");
+  std::vector<const Json*> level{&json};
+  for (int depth = 0; !level.empty(); ++depth) {
+    require(depth <= kMaxDepth, "the JSON is nested too deeply");
+    for (const Json* value : std::exchange(level, {})) {
+      if (!value->is_structured()) continue;
+      for (const Json& inner : *value) level.push_back(&inner);
+    }
+  }
   return json;
 }
 

@@ -31,8 +31,8 @@ std::string check_of(const std::string& key, const Json& entry) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
 }
 
-std::string format_and_rate(const Stream& stream) {
-  return fmt::format("{} at {}", text_of(stream.format), stream.rate.to_string());
+std::string format_and_rate(const Stream& stream, Rate rate) {
+  return fmt::format("{} at {}", text_of(stream.format), rate.to_string());
 }
 
 /// To write in the source that a sender already has, or to leave it out, does not change the leg.
@@ -53,7 +53,7 @@ LegInFile read_words(const std::string& words) {
 
 Json entry_of(const Stream& stream, const Connection& connection) {
   Json entry{{"name", stream.name},
-             {"format", format_and_rate(stream)},
+             {"format", format_and_rate(stream, stream.rate)},
              {"gave_way", connection.gave_way},
              {"order", time_text(connection.order)},
              {"active", to_json(stream, connection)}};
@@ -84,8 +84,10 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
         legs[leg]["interface_ip"] = "auto";
     }
   }
-  const bool has_format = entry.at("format") == format_and_rate(stream);
-  if (kept.empty() || (part == Record::Part::kScheduled && !has_format)) return std::nullopt;
+  const bool has_format = entry.at("format") == format_and_rate(stream, stream.rate);
+  // Earlier releases saved a `half_rate` camera's under the show's rate.
+  const bool may_be_made = has_format || entry.at("format") == format_and_rate(stream, stream.shows_rate);
+  if (kept.empty() || (part == Record::Part::kScheduled && !may_be_made)) return std::nullopt;
   active["transport_params"] = legs;
   if (!has_format) active["transport_file"]["data"] = nullptr;
   Connection connection = resolve(stream, active);

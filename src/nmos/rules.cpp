@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "show/address_kind.h"
+#include "show/srt_url.h"
 
 namespace framelock::nmos {
 namespace {
@@ -75,6 +76,21 @@ bool collide(const RtpInput& one, const RtpInput& other) {
   return !is_multicast(one.listen) || !one.sender || !other.sender || one.sender->ip == other.sender->ip;
 }
 
+/// What cameras that come as SRT bind, by their names. No control system sees these.
+std::multimap<std::string, Address> srt_addresses(const Show& show, const NodeConfig& gateway) {
+  std::multimap<std::string, Address> addresses;
+  for (const Id id : show.sites.at(gateway.venue()).cameras) {
+    const Camera& camera = show.cameras.at(id);
+    const auto* const source = std::get_if<RtpSource>(&camera.source);
+    if (source == nullptr || !source->srt) continue;
+    addresses.emplace(camera.name, source->picture.listen);
+    if (const auto listen = SrtUrl::parse(source->srt->url).listen()) addresses.emplace(camera.name, *listen);
+    if (const Sound* sound = lookup(show.sounds, camera.sound); sound != nullptr && sound->rtp)
+      addresses.emplace(sound->name, sound->rtp->listen);
+  }
+  return addresses;
+}
+
 std::map<std::string, std::string> input_conflicts(const Show& show, Id self,
                                                    std::span<const Stream> streams) {
   std::map<std::string, std::string> conflicts;
@@ -86,6 +102,7 @@ std::map<std::string, std::string> input_conflicts(const Show& show, Id self,
       conflicts[stream.key] = "a source must be given for both legs, or for neither";
     for (std::size_t leg = 0; leg < input.legs(); ++leg) legs.emplace_back(&stream, input.on_leg(leg));
   }
+  const auto of_srt = srt_addresses(show, show.nodes.at(self));
   for (const auto& [stream, leg] : legs) {
     const auto taken_by = [&, &key = stream->key, &listen = leg.listen](const std::string& name) {
       conflicts[key] = fmt::format("{} is where {} already comes in", listen.to_string(), name);
@@ -93,6 +110,9 @@ std::map<std::string, std::string> input_conflicts(const Show& show, Id self,
     const NodeConfig& gateway = show.nodes.at(self);
     if (const NodeConfig* node = has_bound(gateway, leg.listen) ? &gateway : node_at(show, leg.listen))
       taken_by("the traffic of " + node->name);
+    for (const auto& [name, address] : of_srt) {
+      if (overlap(leg.listen, address)) taken_by(name);
+    }
     for (const auto& [other_stream, other] : legs) {
       if (&other != &leg && collide(leg, other)) taken_by(other_stream->name);
     }

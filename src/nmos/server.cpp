@@ -25,7 +25,7 @@ namespace {
 /// While an activation is scheduled, since the host's clock may step.
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kSurveyInterval = 5s;
-constexpr Duration kSaveRetryInterval = 1s;
+constexpr Duration kDiskRetryInterval = 1s;
 constexpr Duration kRegistryInterval = 100ms;
 constexpr Duration kTwinInterval = 250ms;
 constexpr Duration kLookoutInterval = 500ms;
@@ -76,7 +76,7 @@ class Server::Parts final : private http::Handler {
   void start(std::function<void(const ShowPtr&)> connect) {
     connect_ = std::move(connect);
     thread_.every(kSurveyInterval, [this] { survey(); });
-    thread_.every(kSaveRetryInterval, [this] { retry_save(); });
+    thread_.every(kDiskRetryInterval, [this] { retry_disk(); });
     thread_.post([this] { look_out(); });
     thread_.every(kLookoutInterval, [this] { look_out(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
@@ -134,16 +134,26 @@ class Server::Parts final : private http::Handler {
   };
 
   PatchBay new_bay(Id self, Machine machine) const {
-    return {file_, self, std::move(machine),
-            [this](const std::string& record) { write_private_file(config_.store, record); }};
+    return {file_, self, std::move(machine), [this](const std::string& record) {
+              if (is_unread_)
+                throw std::runtime_error("nothing is saved until the saved connections have been read");
+              write_private_file(config_.store, record);
+            }};
   }
 
   /// A file that is damaged must not keep the node off the air, nor be overwritten.
   void restore() {
+    const bool is_retry = std::exchange(is_unread_, false);
+    if (is_retry) unreadable_.clear();
     std::error_code error;
     if (!std::filesystem::exists(config_.store, error)) return;
     try {
-      bay_.restore(read_patiently([this] { return read_text_file(config_.store); }));
+      const auto read = [this] { return read_text_file(config_.store); };
+      bay_.restore(is_retry ? read() : read_patiently(read));
+    } catch (const ReadFailure& cause) {
+      is_unread_ = true;
+      unreadable_ =
+          fmt::format("Saved connections are not in force until their file can be read: {}", cause.what());
     } catch (const std::runtime_error& cause) {
       const std::string aside = config_.store.string() + ".unreadable";
       std::filesystem::rename(config_.store, aside, error);
@@ -238,10 +248,10 @@ class Server::Parts final : private http::Handler {
     });
   }
 
-  void retry_save() {
-    if (!bay_.is_unsaved()) return;
-    bay_.save();
-    publish();
+  void retry_disk() {
+    if (!is_unread_ && !bay_.is_unsaved()) return;
+    is_unread_ ? restore() : bay_.save();
+    poll();
   }
 
   /// Interfaces and routes may come up after the node.
@@ -371,6 +381,7 @@ class Server::Parts final : private http::Handler {
   std::atomic<bool> has_heard_news_ = false;
 
   ShowPtr file_;
+  bool is_unread_ = false;  ///< The disk has failed to give the saved connections, which may well be whole.
   PatchBay bay_;
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;

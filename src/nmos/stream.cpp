@@ -132,7 +132,11 @@ class Lister {
 
   void add(Stream stream) {
     stream.id = uuid_of(show_, node_.id, stream.key);
-    stream.rate = show_.rate;
+    stream.rate = stream.shows_rate = show_.rate;
+    if (!stream.is_sender() && input_of(show_, stream).is_half_rate) {
+      const auto [frames, seconds] = show_.rate;
+      stream.rate = frames % 2 == 0 ? Rate{frames / 2, seconds} : Rate{frames, 2 * seconds};
+    }
     streams_.push_back(std::move(stream));
   }
 

@@ -56,6 +56,7 @@ struct Stream {
   std::string role;
   RtpFormat format;
   Rate rate;
+  Rate shows_rate;        ///< Twice `rate`, for a `half_rate` camera.
   std::vector<Leg> legs;  ///< As the show file has them.
   std::vector<LegInFile> in_file;
 

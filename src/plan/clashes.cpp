@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
+#include "plan/ports.h"
 #include "show/address_kind.h"
 
 namespace framelock {
@@ -116,6 +119,40 @@ void examine_inputs(const Show& show, const NodeConfig& gateway, const std::vect
   }
 }
 
+void examine_srt(const Show& show, const NodeConfig& gateway, const std::vector<const NodeConfig*>& beside,
+                 Findings& findings) {
+  std::vector<Listener> taken;
+  for (const NodeConfig* node : beside) std::ranges::copy(listeners_of(*node), std::back_inserter(taken));
+  for (const auto& [name, input] : inputs_of(show, show.sites.at(gateway.venue()))) {
+    if (!is_multicast(input.listen)) taken.push_back({name, as_taken_by(gateway, input).listen});
+  }
+  for (const PortUse& use : srt_listeners_of(show, gateway)) {
+    const Listener own{use.stream, use.first};
+    const auto other =
+        std::ranges::find_if(taken, [&](const Listener& each) { return own.clashes_with(each); });
+    if (other != taken.end())
+      findings.mistakes.push_back(fmt::format("{}: its srt, {}, is one of the ports of {}; give it another",
+                                              own.user, own.first.to_string(), other->user));
+    taken.push_back(own);
+  }
+}
+
+void examine_lamps(const Show& show, Findings& findings) {
+  std::map<Address, std::pair<const NodeConfig*, std::set<Id>>> senders;
+  for (const Id id : show.node_order) {
+    const NodeConfig& desk = show.nodes.at(id);
+    if (desk.role != Role::kDesk) continue;
+    for (const TallyConfig& tally : desk.api.tally) {
+      const std::set<Id> productions(tally.productions.begin(), tally.productions.end());
+      const auto& [first, its_productions] = senders.try_emplace(tally.to, &desk, productions).first->second;
+      if (its_productions == productions && first->api.cameras == desk.api.cameras) continue;
+      findings.mistakes.push_back(fmt::format(
+          "{} and {} both send tally to {}; give them the same `productions` and `numbering.cameras`",
+          first->name, desk.name, tally.to.to_string()));
+    }
+  }
+}
+
 void examine_files(const Show& show, const std::vector<const NodeConfig*>& nodes, Findings& findings) {
   std::map<std::filesystem::path, std::string> users;
   const auto use = [&](const std::filesystem::path& path, const std::string& user, std::string_view key) {
@@ -161,13 +198,16 @@ void examine_shell_words(const Show& show, Findings& findings) {
 
 void examine_clashes(const Show& show, Findings& findings) {
   examine_shell_words(show, findings);
+  examine_lamps(show, findings);
   std::map<std::string, std::vector<const NodeConfig*>> machines;
   for (const Id id : show.node_order) machines[machine_of(show.nodes.at(id))].push_back(&show.nodes.at(id));
   for (const auto& [machine, nodes] : machines) {
     examine_files(show, nodes, findings);
     examine_ports(nodes, findings);
     for (const NodeConfig* node : nodes) {
-      if (node->role == Role::kVenue) examine_inputs(show, *node, nodes, findings);
+      if (node->role != Role::kVenue) continue;
+      examine_inputs(show, *node, nodes, findings);
+      examine_srt(show, *node, nodes, findings);
     }
   }
 }

@@ -205,6 +205,18 @@ void examine_capacities(const Show& show, Findings& findings) {
   }
 }
 
+/// A still is named after its file, and a + parts the layers of a take.
+void examine_stills(const Show& show, Findings& findings) {
+  for (const auto& [id, still] : show.stills) {
+    std::string shown = still.name;
+    std::ranges::replace_if(
+        shown, [](unsigned char byte) { return byte < ' ' || byte == 0x7f; }, '?');
+    if (shown != still.name || shown.find_first_of(",+*") != std::string::npos)
+      findings.mistakes.push_back(
+          shown + ": the names of stills may not have , + * or control characters; rename its file");
+  }
+}
+
 }  // namespace
 
 Findings examine(const Show& show) {
@@ -249,6 +261,7 @@ Findings examine(const Show& show) {
        "the show has no desk, so nobody can cut");
   for (const Id venue : show.venue_order)
     warn(!used_venues.contains(venue), fmt::format("no production uses {}", show.name_of(venue)));
+  examine_stills(show, findings);
   examine_clashes(show, findings);
   examine_networks(show, findings);
   return findings;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "show/srt_url.h"
+
 namespace framelock {
 namespace {
 
@@ -46,6 +48,18 @@ std::vector<TakenStream> streams_taken_by(const Show& show, const NodeConfig& ga
   return streams;
 }
 
+std::vector<PortUse> srt_listeners_of(const Show& show, const NodeConfig& gateway) {
+  std::vector<PortUse> uses;
+  if (gateway.role != Role::kVenue) return uses;
+  for (const Id id : show.sites.at(gateway.venue()).cameras) {
+    const auto* source = std::get_if<RtpSource>(&show.cameras.at(id).source);
+    if (source == nullptr || !source->srt) continue;
+    if (const auto listen = SrtUrl::parse(source->srt->url).listen())
+      uses.push_back({.purpose = "srt", .first = *listen, .stream = show.name_of(id)});
+  }
+  return uses;
+}
+
 std::vector<PortUse> ports_of(const Show& show, const NodeConfig& node) {
   std::vector<PortUse> uses;
   add_paths(node, uses);
@@ -55,6 +69,7 @@ std::vector<PortUse> ports_of(const Show& show, const NodeConfig& node) {
     if (address.is_set()) uses.push_back({purpose, address, 1, "tcp"});
   }
   for (const TallyConfig& tally : node.api.tally) uses.push_back({"tally", tally.to, 1, "udp", true});
+  std::ranges::copy(srt_listeners_of(show, node), std::back_inserter(uses));
   for (const TakenStream& stream : streams_taken_by(show, node)) {
     const Flow& flow = show.flows.at(stream.flow);
     const std::string name =

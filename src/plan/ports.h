@@ -9,7 +9,7 @@
 namespace framelock {
 
 struct PortUse {
-  std::string_view purpose;  ///< "nodes", "api", "panels", "metrics", "rtp" or "tally".
+  std::string_view purpose;  ///< "nodes", "api", "panels", "metrics", "nmos", "rtp", "srt" or "tally".
   Address first;
   int count = 1;  ///< Of ports in a row.
   std::string_view protocol = "udp";
@@ -18,6 +18,8 @@ struct PortUse {
 };
 
 std::vector<PortUse> ports_of(const Show& show, const NodeConfig& node);
+/// Where its cameras call in.
+std::vector<PortUse> srt_listeners_of(const Show& show, const NodeConfig& gateway);
 
 /// One leg of one RTP stream that a gateway takes in.
 struct TakenStream {

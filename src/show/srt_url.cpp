@@ -115,6 +115,12 @@ SrtUrl SrtUrl::parse(std::string_view text) {
   return url;
 }
 
+std::optional<Address> SrtUrl::listen() const {
+  std::optional<Address> address = mode == Mode::kListener ? Address::parse_ip(host) : std::nullopt;
+  if (address) address->port = port;
+  return address;
+}
+
 void SrtUrl::set_passphrase(std::string text) {
   require(text.size() >= 10 && text.size() <= 79, "an SRT passphrase must have from 10 to 79 characters");
   passphrase = std::move(text);

@@ -3,9 +3,12 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "wire/address.h"
 
 namespace framelock {
 
@@ -27,6 +30,8 @@ struct SrtUrl {
   void set_passphrase(std::string text);
   /// Host and port, which is all that may be logged.
   std::string place() const;
+  /// What a listener binds. Empty for any other, or if its host is a name.
+  std::optional<Address> listen() const;
 };
 
 class Setting;

@@ -119,6 +119,18 @@ TEST_F(TokenFiles, AnOldTokenDoesNotPassForAutomaticCutsOrAPanel) {
   EXPECT_THAT(withdraw_token(*show, "panel 10.0.5.20 (token)"), ElementsAre("two"));
 }
 
+TEST_F(TokenFiles, ACopyThatItsGroupCanReadKeepsItsTokensAndWithdrawals) {
+  issue_tokens(*show, {{"anna", {"world"}}});
+  const std::string first = read_private_file(token_file(show->secrets));
+  withdraw_token(*show, "anna");
+  issue_tokens(*show, {{"ben", {"world"}}});
+  save_at_desk(read_tokens(*show).shared);
+  write_private_file(token_file(show->secrets), first);
+  for (const auto& copy : fs::directory_iterator(desk.store))
+    fs::permissions(copy, fs::perms::group_read | fs::perms::group_write, fs::perm_options::add);
+  EXPECT_THAT(by_name(), ElementsAre(testing::Key("ben")));
+}
+
 TEST_F(TokenFiles, ADamagedCopyDoesNotStopAWithdrawal) {
   issue_tokens(*show, {{"anna", {"world"}}});
   write_private_file(desk.store / "tokens-0.json", "[{");

@@ -79,5 +79,15 @@ TEST(CheckOfNetworks, WarnsOfPathsThatLeaveByOneCarrier) {
   EXPECT_THAT(warnings(small_show()), Not(warns));
 }
 
+TEST(Clashes, AnSrtListenerCannotUseAPortOfItsGatewayOrOfACamera) {
+  const auto at = [](const std::string& place) {
+    return mistakes(
+        replaced(with_camera("127.0.0.1:5100"), R"(name = "a",)",
+                 R"(name = "a", late_ms = 900, srt.url = "srt://)" + place + R"(?mode=listener",)"));
+  };
+  for (const char* place : {":7004", ":5100"}) EXPECT_THAT(at(place), ElementsAre(HasSubstr("its srt")));
+  EXPECT_THAT(at(":9000"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace framelock

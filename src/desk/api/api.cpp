@@ -120,10 +120,12 @@ void Api::serve_pages(const Call& call) {
             return reply(http::json_response(
                 200, report_pages(show, TokenScope(show, grant), reading.book, reading.may_be_old)));
           case DeskPages::Failure::kTooManyPages:
+            count_refusal("bad_request");
             return reply(http::error_response(400, fmt::format("pages: an operator may have {}", kMaxPages)));
           case DeskPages::Failure::kChanged:
             return reply(http::error_response(409, "version: the pages have been changed since"));
           case DeskPages::Failure::kBusy:
+            count_refusal("too_many_requests");
             return reply(http::error_response(429, "pages: too many edits are waiting"));
           case DeskPages::Failure::kNoRouters:
             return reply(http::error_response(503, "pages: two routers must answer, and they do not"));

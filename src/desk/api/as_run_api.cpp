@@ -192,9 +192,13 @@ void AsRunApi::confirm_names(const ReadingPtr& reading, const http::Reply& reply
 
 void AsRunApi::give_page(const ReadingPtr& reading, const http::Reply& reply) {
   context_.desk_handle.fetch_as_run(reading->request, [=, this](AsRunResult log) {
-    render_([show = context_.desk_handle.show(), log = std::move(log),
-             reading] { return page_response(*show, log, reading->as_csv); },
-            reply);
+    render_(
+        [show = context_.desk_handle.show(), log = std::move(log), reading] {
+          http::Response response = page_response(*show, log, reading->as_csv);
+          response.held = reading;
+          return response;
+        },
+        reply);
   });
 }
 

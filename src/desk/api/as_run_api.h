@@ -24,7 +24,7 @@ class AsRunApi {
     std::string name;
     AsRunSearch search;  ///< For any cut that has the name.
   };
-  /// One request. It lasts until its last byte has been made, or its client has gone.
+  /// One request. It lasts until its last byte has been sent, or its client has gone.
   struct Reading {
     AsRunRequest request;
     bool as_csv = false;

@@ -21,6 +21,8 @@ constexpr int kMaxJsonDepth = 8;
 /// With a callback, the library takes time that is quadratic in the number of objects.
 constexpr int kMaxJsonObjects = 16;
 constexpr std::size_t kMaxOwnSenderBytes = 40;
+/// Enough to replace all that several sides of a broken network have saved.
+constexpr std::size_t kMaxEditedPages = 16 * kMaxPages;
 /// Of an `id` that is picked out of a message.
 constexpr std::size_t kMaxIdBytes = 1024;
 
@@ -107,24 +109,31 @@ std::string full_sender(const Grant& grant, Fields& fields) {
   return is_full ? sender : grant.name + "/" + sender;
 }
 
-template <class Thing>
-std::vector<Id> read_names(const std::map<Id, Thing>& things, std::string_view kind, const Json& names,
-                           const std::string& place) {
+void require_names(std::string_view kind, const Json& names, const std::string& place) {
   if (!names.is_array() || !std::all_of(names.begin(), names.end(), std::mem_fn(&Json::is_string))) {
     reject(place, fmt::format("a list of {}s' names is needed", kind));
   }
+}
+
+template <class Thing>
+std::vector<Id> read_names(const std::map<Id, Thing>& things, std::string_view kind, const Json& names,
+                           const std::string& place) {
+  require_names(kind, names, place);
   std::vector<Id> ids;
   for (const Json& name : names) ids.push_back(find_named(things, kind, name, place).id);
   return ids;
 }
 
-/// A camera may be given by its id, which still means it if a rename comes while the request is on its way.
-std::vector<Id> read_page(const Show& show, Json cameras, const std::string& place) {
-  if (cameras.is_array() && cameras.size() <= kMaxPageCameras) {
-    for (const auto& [id, camera] : show.cameras)
-      std::replace(cameras.begin(), cameras.end(), Json(id_text(id)), Json(camera.name));
-  }
-  return read_names(show.cameras, "camera", cameras, place);
+/// A camera or output. A name outside the token's sight is refused alike, whether or not the show has it.
+template <class Thing>
+const Thing& find_seen(const Grant& grant, const TokenScope& scope, const std::map<Id, Thing>& things,
+                       std::string_view kind, const std::string& name, std::string_view place) {
+  const Thing* thing = lookup_named(things, name);
+  const bool is_seen = thing == nullptr   ? name.find('/') == std::string::npos || scope.sees_name(name)
+                       : kind == "camera" ? scope.sees_camera(thing->id)
+                                          : scope.sees(thing->id);
+  if (!is_seen) refuse_sight(grant, kind, name);
+  return find_named(things, kind, name, place);
 }
 
 std::optional<std::uint64_t> read_version(Fields& fields) {
@@ -137,14 +146,6 @@ std::optional<std::uint64_t> read_version(Fields& fields) {
   return digest;
 }
 
-void require_sight(const Show& show, const Grant& grant, std::string_view kind, const std::vector<Id>& ids) {
-  const TokenScope scope(show, grant);
-  for (const Id id : ids) {
-    if (!(kind == "camera" ? scope.sees_camera(id) : scope.sees(id)))
-      refuse_sight(grant, kind, show.name_of(id));
-  }
-}
-
 /// A body whose one key lists things of that kind, all of which the token must see.
 template <class Thing>
 std::vector<Id> read_seen(const Show& show, const Grant& grant, const std::map<Id, Thing>& things,
@@ -153,8 +154,10 @@ std::vector<Id> read_seen(const Show& show, const Grant& grant, const std::map<I
   const std::string key = kind + "s";
   const Json& names = fields.required(key, Json::value_t::array);
   fields.reject_unknown_keys();
-  std::vector<Id> ids = read_names(things, kind, names, key);
-  require_sight(show, grant, kind, ids);
+  require_names(kind, names, key);
+  const TokenScope scope(show, grant);
+  std::vector<Id> ids;
+  for (const Json& name : names) ids.push_back(find_seen(grant, scope, things, kind, name, key).id);
   return ids;
 }
 
@@ -512,8 +515,8 @@ std::optional<Tap> read_listen(const Show& show, const Grant& grant, const Json&
   const auto channel = fields.integer("channel", kMaxChannels).value_or(1);
   fields.reject_unknown_keys();
   if (!has_output) return std::nullopt;
-  const Output& output = find_named(show.outputs, "output", fields.text("output"), "output");
-  require_sight(show, grant, "output", {output.id});
+  const Output& output =
+      find_seen(grant, TokenScope(show, grant), show.outputs, "output", fields.text("output"), "output");
   if (level < 1 || level > std::ssize(output.sound))
     fields.fail("level", fmt::format("{} has {} sound level(s)", output.name, output.sound.size()));
   const SoundLevel& sound = output.sound[level - 1];
@@ -529,27 +532,41 @@ PageEdits read_pages(const Show& show, const Grant& grant, const Json& body) {
   const Json& given = fields.required("pages", Json::value_t::object);
   const std::optional<std::uint64_t> made_from = read_version(fields);
   fields.reject_unknown_keys();
+  if (given.size() > kMaxEditedPages)
+    fields.fail("pages",
+                fmt::format("an operator may have {}, and an edit may name {}", kMaxPages, kMaxEditedPages));
+  // A camera may be given by its id, which still means it if a rename comes while the request is on its way.
+  const TokenScope scope(show, grant);
+  std::map<std::string, std::string> names_by_id;
+  for (const auto& [id, camera] : show.cameras) {
+    if (scope.sees_camera(id)) names_by_id[id_text(id)] = camera.name;
+  }
   Pages pages;
-  std::vector<Id> all;
   for (const auto& page : given.items()) {
     if (page.key().empty() || page.key().size() > kMaxPageNameBytes || has_control_character(page.key()))
       fields.fail("pages",
                   fmt::format("a name needs 1 to {} bytes, with no control character", kMaxPageNameBytes));
     const std::string place = "pages." + page.key();
-    const auto& cameras = pages[page.key()] = read_page(show, page.value(), place);
-    if (cameras.size() > kMaxPageCameras || std::set(cameras.begin(), cameras.end()).size() < cameras.size())
-      reject(place, fmt::format("a page has at most {} cameras, each once", kMaxPageCameras));
-    all.insert(all.end(), cameras.begin(), cameras.end());
+    require_names("camera", page.value(), place);
+    std::vector<Id>& cameras = pages[page.key()];
+    for (const Json& word : page.value()) {
+      const auto& text = word.get_ref<const std::string&>();
+      const std::string* name = lookup(names_by_id, text);
+      const Id id = find_seen(grant, scope, show.cameras, "camera", name != nullptr ? *name : text, place).id;
+      if (cameras.size() == kMaxPageCameras || std::ranges::count(cameras, id) > 0)
+        reject(place, fmt::format("a page has at most {} cameras, each once", kMaxPageCameras));
+      cameras.push_back(id);
+    }
   }
-  require_sight(show, grant, "camera", all);
   return {std::move(pages), made_from};
 }
 
 Id read_start(const Show& show, const Grant& grant, const Json& body) {
   Fields fields(body, "");
+  if (const std::string name = fields.text("production"); !grant.may_cut(name))
+    refuse_production(grant, name);
   const Id production = read_production(show, fields);
   fields.reject_unknown_keys();
-  require_production(show, grant, production);
   require_supervisor(grant, "order a start");
   return production;
 }

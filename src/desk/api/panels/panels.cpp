@@ -236,6 +236,7 @@ void Panels::note_answer(const Changes& changes, const Answer& answer) {
         destination.asked.erase(level);
       if (answer.result != Result::kAck) continue;
       destination.acknowledged[level] = {answer.frame, sources[level]};
+      destination.connect_frames.insert(answer.frame);
       // Panels wait to hear of their connect, even if it changed nothing.
       if (level < destination.told.size()) destination.told[level].reset();
     }
@@ -281,12 +282,18 @@ std::vector<Id> Panels::routed(const Snapshot& snapshot, Id id) {
       !snapshot.is_live(output->production))
     return {};
   Sources cameras = program->second.cameras;
-  for (const auto& [level, connect] : destinations_[id].acknowledged) {
-    const auto& [frame, source] = connect;
+  Destination& destination = destinations_[id];
+  std::erase_if(destination.connect_frames, [&](FrameNumber frame) { return frame < program->first; });
+  for (auto& [level, connect] : destination.acknowledged) {
+    if (level >= cameras.size()) continue;
+    auto& [frame, source, on_air] = connect;
+    // Another's cut that airs ahead of the connect is news, and so then is the connect when it airs.
+    const bool has_cut = std::exchange(on_air, cameras[level]).value_or(cameras[level]) != cameras[level];
+    if (has_cut && !destination.connect_frames.contains(program->first)) frame = 0;
     // A view from after that frame lacks the cut only if the output has begun afresh.
     const bool is_void = snapshot.views->at(output->production).view->changed >= frame &&
                          !snapshot.view(*output)->cuts.contains(frame);
-    if (frame > program->first && !is_void && level < cameras.size()) cameras[level] = source;
+    if (frame > program->first && !is_void) cameras[level] = source;
   }
   const auto layers = cameras_in(*output, cameras);
   std::vector<Id> numbered(layers.begin(), layers.end());

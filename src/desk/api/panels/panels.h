@@ -29,7 +29,7 @@ class Panels {
   /// A salvo that a panel is building.
   struct Group {
     std::vector<swp08::Crosspoint> points;
-    bool has_overflowed = false;
+    bool lacks_a_point = false;  ///< One was refused, so its go cuts nothing.
   };
   struct Panel {
     std::uint64_t number = 0;
@@ -45,12 +45,18 @@ class Panels {
     std::size_t in_flight = 0;
     bool last_locks = false;
   };
+  struct Connect {
+    FrameNumber frame = 0;
+    Id source{};
+    std::optional<Id> on_air;  ///< At its level, when last looked at.
+  };
   struct Destination {
     std::map<std::size_t, Id> asked;  ///< By level, the source of the newest connect, until it is answered.
     std::vector<std::optional<std::size_t>> told;  ///< By level, the number that every panel has been told.
-    /// By level, the frame and source of the connect that was last acknowledged. The desk's view may not
+    /// By level, the connect that was last acknowledged. The desk's view may not
     /// show it yet.
-    std::map<std::size_t, std::pair<FrameNumber, Id>> acknowledged;
+    std::map<std::size_t, Connect> acknowledged;
+    std::set<FrameNumber> connect_frames;  ///< Of all acknowledged connects, until they have left the air.
     /// Likewise the tick and holder of the newest protect or unprotect.
     std::pair<FrameNumber, std::string> acknowledged_lock;
     std::map<std::string, Protector> protectors;  ///< By operator.

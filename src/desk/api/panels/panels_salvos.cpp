@@ -8,6 +8,10 @@ void Panels::store(Panel& panel, const swp08::Request& request) {
   std::size_t stored = 0;
   for (const auto& [number, group] : panel.groups) stored += group.points.size();
   Group& group = panel.groups[request.group];
+  if (request.matrix != 0) {
+    group.lacks_a_point = true;
+    return context_.count_refusal("panel_salvo");
+  }
   const auto earlier = std::ranges::find_if(group.points, [&](const swp08::Crosspoint& point) {
     return point.destination == request.point.destination && point.level == request.point.level;
   });
@@ -16,7 +20,7 @@ void Panels::store(Panel& panel, const swp08::Request& request) {
   } else if (stored < kMaxStoredCrosspoints) {
     group.points.push_back(request.point);
   } else {
-    group.has_overflowed = true;
+    group.lacks_a_point = true;
     return context_.count_refusal("panel_salvo");
   }
   panel.stream->send(swp08::stored(request));
@@ -36,9 +40,9 @@ void Panels::go(Panel& panel, const swp08::Request& request, ArrivedAt arrived) 
   if (request.clears) return answer(group.points.empty() ? GoResult::kNothing : GoResult::kCleared);
 
   const std::string* name = lookup(config().panels.salvos, request.group);
-  const std::optional<Takes> takes = name != nullptr        ? takes_of_salvo(*name)
-                                     : group.has_overflowed ? std::nullopt
-                                                            : takes_of(group.points);
+  const std::optional<Takes> takes = name != nullptr       ? takes_of_salvo(*name)
+                                     : group.lacks_a_point ? std::nullopt
+                                                           : takes_of(group.points);
   const auto done = [this, request, points = group.points](const Panel& asker, Outcome outcome) {
     if (outcome != Outcome::kAll) {
       for (const swp08::Crosspoint& point : points) send_tally(asker, point, asker.extended);

@@ -96,7 +96,7 @@ void add_text(Buffer& data, std::string text, std::size_t length) {
   data.insert(data.end(), text.begin(), text.end());
 }
 
-/// Reads what follows a command that names a matrix. False if that is not 0, or the command is not served.
+/// Reads what follows a command that names a matrix. False if it is not served.
 bool read_in_matrix(Cursor& cursor, Request& request) {
   std::size_t matrix = cursor.byte();
   Crosspoint& point = request.point;
@@ -133,7 +133,8 @@ bool read_in_matrix(Cursor& cursor, Request& request) {
     default:
       return false;
   }
-  return matrix == 0;
+  request.matrix = matrix;
+  return matrix == 0 || request.command == Command::kStore;
 }
 
 /// Reads what follows the command. False if it is not served.

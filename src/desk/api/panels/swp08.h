@@ -75,6 +75,7 @@ struct Request {
   std::size_t group = 0;   ///< A salvo's number.
   std::size_t index = 0;   ///< Of a crosspoint in its group.
   bool clears = false;     ///< A go that empties its group, and cuts nothing.
+  std::size_t matrix = 0;
 };
 
 struct Protect {
@@ -94,7 +95,8 @@ inline constexpr std::size_t kLastSource = 65535;
 
 enum class GoResult : std::uint8_t { kSet, kCleared, kNothing };
 
-/// Empty if it is not a request that is served here, or is for another matrix.
+/// Empty if it is not a request that is served here, or is for another matrix. A store is read for any
+/// matrix, since its go must know of it.
 std::optional<Request> parse(Bytes data);
 
 // Each of these returns framed messages.

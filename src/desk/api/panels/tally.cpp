@@ -24,6 +24,19 @@ void add_cameras_of(const Show& show, Id production, std::set<Id>& cameras) {
   }
 }
 
+/// Those that other desks may light at these lamps, for productions that this one does not send.
+std::set<Id> cameras_of_others(const Show& show, const TallyConfig& own) {
+  std::set<Id> cameras;
+  for (const auto& [id, node] : show.nodes) {
+    const auto other = std::ranges::find(node.api.tally, own.to, &TallyConfig::to);
+    if (node.role != Role::kDesk || other == node.api.tally.end()) continue;
+    for (const Id production : other->productions) {
+      if (std::ranges::count(own.productions, production) == 0) add_cameras_of(show, production, cameras);
+    }
+  }
+  return cameras;
+}
+
 }  // namespace
 
 Tally::Tally(ApiContext& context, Node& desk) : context_(context) {
@@ -64,7 +77,7 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
   bool has_heard_all = true;
   std::size_t live = 0;
   Routing last_heard;
-  std::set<Id> contested;  // Another desk may know these to be on air.
+  std::set<Id> contested = cameras_of_others(show, config);  // Another desk may know these to be on air.
   for (const Id production : listener.productions) {
     const Watched* watched = lookup(*snapshot.views, production);
     has_heard_all = has_heard_all && watched != nullptr && watched->view->changed != 0;
