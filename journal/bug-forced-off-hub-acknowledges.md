@@ -11,4 +11,4 @@ It learns nothing from them and goes on airing, since a stolen bundle must not e
 
 **Cost.** The old hub's operators get `unknown`.
 
-**What is left.** A hub that is cut off with a venue of its own sees just what it would see if the other hub had died, and then it must go on. When they meet, its desk's count raises `schedule_forked`, which names the desk but not each command.
+**What is left.** A hub that is cut off with a venue of its own sees just what it would see if the other hub had died, and then it must go on. When they meet, its desk's count raises `schedule_forked`, and the desk names those of its last 32 commands that are lost, unless it has restarted. The as-run log does not mark them.

@@ -1,6 +1,9 @@
 #include "desk/answer_witness.h"
 
+#include <fmt/format.h>
+
 #include "node/seatings.h"
+#include "schedule/ledger.h"
 
 namespace framelock {
 namespace {
@@ -8,6 +11,28 @@ namespace {
 constexpr const char* kRecord = "show/answered";
 /// In a burst, many answers share a sync.
 constexpr Duration kBetweenSaves = 200ms;
+constexpr std::size_t kMostNamed = 32;
+constexpr Duration kAlarmLasts = 10min;
+
+struct ActionWords {
+  const Show& show;
+
+  std::string outputs(const Changes& changes) const {
+    if (changes.size() != 1) return fmt::format("{} outputs", changes.size());
+    return show.name_of(changes.begin()->first);
+  }
+  std::string operator()(const Take& take) const {
+    return (take.exact ? "booking on " : "take on ") + outputs(take.changes);
+  }
+  std::string operator()(const Preview& preview) const { return "preview on " + outputs(preview.changes); }
+  std::string operator()(const Lock& lock) const {
+    return (lock.locked ? "lock of " : "unlock of ") + show.name_of(lock.output);
+  }
+  std::string operator()(const Cancel& /*cancel*/) const { return "cancel"; }
+  std::string operator()(const CancelAt& cancel) const {
+    return fmt::format("cancel of frame {}", cancel.frame);
+  }
+};
 
 }  // namespace
 
@@ -23,9 +48,42 @@ void AnswerWitness::note(Id production, const schedule::Milestone& answered) {
   is_unsaved_ = true;
 }
 
+std::string AnswerWitness::describe(const std::string& operator_name, const Action& action) const {
+  return operator_name + "'s " + std::visit(ActionWords{node_.show()}, action);
+}
+
+void AnswerWitness::note_acknowledged(Id production, std::string command, FrameNumber frame) {
+  std::deque<AcknowledgedCommand>& last = acknowledged_[production];
+  last.push_back({note_[production], std::move(command), frame});
+  if (last.size() > kMostNamed) last.pop_front();
+}
+
+void AnswerWitness::give_up(MonoTime now, Id production, std::span<const schedule::Milestone> lineage) {
+  const bool began_afresh = lineage.size() == 1;
+  std::vector<std::string> lost;
+  for (const AcknowledgedCommand& each : std::exchange(acknowledged_[production], {})) {
+    if (schedule::lacks(lineage, each.answered) ||
+        (began_afresh && each.answered.generation != lineage.front().generation))
+      lost.push_back(fmt::format("{} at frame {}", each.words, each.frame));
+  }
+  if (!lost.empty()) given_up_[production] = {fmt::to_string(fmt::join(lost, "; ")), now + kAlarmLasts};
+}
+
+void AnswerWitness::add_status(MonoTime now, Status& status) const {
+  for (const auto& [production, commands] : given_up_) {
+    if (now >= commands.alarm_until || !node_.show().productions.contains(production)) continue;
+    status.alarm(
+        "schedule_forked", node_.show().name_of(production),
+        fmt::format(
+            "The running schedule lacks these of the last {} commands that this desk acknowledged: {}.",
+            kMostNamed, commands.list));
+  }
+}
+
 void AnswerWitness::on_inquiry(MonoTime now, Id router, const schedule::Inquiry& inquiry) {
   schedule::Milestone& noted = note_[inquiry.production];
   if (inquiry.correction && inquiry.correction->given_up == noted) {
+    give_up(now, inquiry.production, inquiry.correction->lineage);
     noted = inquiry.correction->answered;
     is_unsaved_ = true;
   }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "node/node.h"
+#include "schedule/command.h"
 #include "schedule/testimony.h"
 
 namespace framelock {
@@ -14,15 +16,32 @@ class AnswerWitness {
   AnswerWitness(Node& node, Records& records);
 
   void note(Id production, const schedule::Milestone& answered);
+  /// The words for a command, which `note_acknowledged` takes once `note` has had the reply.
+  std::string describe(const std::string& operator_name, const Action& action) const;
+  void note_acknowledged(Id production, std::string command, FrameNumber frame);
   void on_inquiry(MonoTime now, Id router, const schedule::Inquiry& inquiry);
   MonoTime poll(MonoTime now);
+  void add_status(MonoTime now, Status& status) const;
 
  private:
   using Note = std::map<Id, schedule::Milestone>;
+  struct AcknowledgedCommand {
+    schedule::Milestone answered;
+    std::string words;
+    FrameNumber frame = 0;
+  };
+  struct GivenUpCommands {
+    std::string list;
+    MonoTime alarm_until;
+  };
+
+  void give_up(MonoTime now, Id production, std::span<const schedule::Milestone> lineage);
 
   Node& node_;
   Records& records_;
   Note note_;
+  std::map<Id, std::deque<AcknowledgedCommand>> acknowledged_;  ///< The last few of each production.
+  std::map<Id, GivenUpCommands> given_up_;
   bool is_unsaved_ = false;
   MonoTime save_at_ = MonoTime::min();
   std::shared_ptr<std::atomic<bool>> is_saving_ = std::make_shared<std::atomic<bool>>(false);

@@ -84,7 +84,13 @@ DeskPages& Desk::pages() { return parts_->pages; }
 LogWitness& Desk::log_witness() { return parts_->as_run.witness(); }
 
 void Desk::submit(MonoTime now, Press press, std::function<void(const Answer&)> done) {
-  parts_->commands.submit(now, std::move(press), std::move(done));
+  auto note_it = [this, production = press.production,
+                  words = parts_->witness.describe(press.operator_name, press.action),
+                  done = std::move(done)](const Answer& answer) {
+    if (answer.result == Result::kAck) parts_->witness.note_acknowledged(production, words, answer.frame);
+    done(answer);
+  };
+  parts_->commands.submit(now, std::move(press), std::move(note_it));
 }
 
 void Desk::watch(MonoTime now, Id production) { parts_->views.watch(now, production); }
@@ -131,6 +137,7 @@ MonoTime Desk::on_poll(MonoTime now) {
 void Desk::on_status(MonoTime now, Status& status) {
   parts_->tokens.add_status(now, status);
   parts_->commands.add_status(status);
+  parts_->witness.add_status(now, status);
   parts_->proxies.report(status);
   status.add("malformed_messages_total", {{"part", "desk"}}, static_cast<double>(parts_->bad_messages));
   const auto add_seats = [&](const Production& schedule) {

@@ -1,6 +1,8 @@
 // Desks gave out a production's answers, so they can tell when its routers' disks have lost some.
 #pragma once
 
+#include <vector>
+
 #include "schedule/papers.h"
 
 namespace framelock::schedule {
@@ -11,6 +13,7 @@ struct Inquiry {
   struct Correction {
     Milestone given_up;
     Milestone answered;
+    std::vector<Milestone> lineage;  ///< The schedule's. Empty if an order knowingly gave those answers up.
   };
 
   Id production{};

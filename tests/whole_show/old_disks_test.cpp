@@ -176,6 +176,7 @@ TEST_F(OldDisks, OfAllThreeAreFoundOutByADeskThatComesLate) {
   start(studio, {"b/desk"});
   studio.world.run_for(5s);
   EXPECT_THAT(forks(kRouters), HasSubstr("b/desk"));
+              testing::ContainsRegex("anna's take on home/out1.*anna's lock of home/out1"));
   restart(studio);
   expect_on_air("v1/cam4", "");
 }
@@ -276,6 +277,19 @@ TEST_F(OldDisks, AHubThatWasForcedOffAcknowledgesNothingOnceItsVenueKnows) {
   ASSERT_TRUE(studio.view("b").live);
   EXPECT_EQ(studio.press(Lock{kOutput}).result, Result::kUnknown);
   EXPECT_THAT(alarms(studio, "a/r1", "schedule_superseded"), HasSubstr("no more commands"));
+}
+
+TEST_F(OldDisks, AHubThatWasForcedOffWithItsVenueNamesTheCommandsThatAreLost) {
+  Names with_venue = kHubA;
+  with_venue.emplace_back("v1");
+  cut_apart(with_venue, kHubB);
+  studio.world.run_for(5s);
+  apply(on(kInB, kInB), Insistence::kOrderCatalogue);
+  order();
+  ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
+  studio.world.tap = nullptr;
+  studio.world.run_for(10s);
+  EXPECT_THAT(forks({"a/desk"}), HasSubstr("ben's lock of home/out1"));
 }
 
 TEST_F(OldDisks, APlainMoveRaisesNoAlarmAboutItsSeats) {

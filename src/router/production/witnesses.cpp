@@ -82,8 +82,10 @@ std::vector<Id> Witnesses::poll(MonoTime now) {
     schedule::Inquiry inquiry{id_, member_.life().process, now};
     if (is_given_up(now, desk)) {
       inquiry.correction = {desk.answered, member_.answered()};
-      if (std::max(desk.known_in_era, desk.answered.generation.era) >= member_.ledger().generation.era)
+      if (std::max(desk.known_in_era, desk.answered.generation.era) >= member_.ledger().generation.era) {
         let_down.push_back(id);
+        inquiry.correction->lineage = member_.ledger().lineage();
+      }
     }
     if (is_stopped || (desk.in_reach_since != kNever && (inquiry.correction || is_unsettled)))
       node_.call(now, id, Topic::kInquiry, inquiry);
