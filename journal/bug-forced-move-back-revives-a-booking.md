@@ -4,9 +4,11 @@
 
 **Cause.** A router that leaves keeps its last state, and an order took the most advanced state of its founders, whether or not they had seats.
 
-**Fix.** A router notes on its disk that the schedule has gone on without it. An order uses its state only as a later state of a seated router's, or if every desk shows that nothing has been answered since.
+**Fix.** A router notes on its disk that the schedule has gone on without it. An order uses its state only as a later state of a seated router's.
 Deleting the state on leaving would be simpler, but for a moment the leaver may be one of the two disks that have an answer.
 
-**Tests.** `OldDisks.OfRoutersThatWereLeftBringNothingBack*`, and `OldDisks.OfRoutersThatWereLeftServeAnOrder*` for the other side.
+**Tests.** `OldDisks.OfRoutersThatWereLeftBringNothingBack*`.
+
+**Wrong guess.** At first the old state also counted if every desk showed that nothing had been answered since. The test of the fixes removed the dead hub's desk in the forced file, and the booking aired again.
 
 **Cost.** Such a move starts on the initial cameras, as the manual always said.

@@ -7,6 +7,8 @@
 **Fix.** They ask gateways too. A router takes no commands, under `schedule_superseded`, while all its receivers or all the gateways that it reaches know of a later era on other routers.
 It learns nothing from them and goes on airing, since a stolen bundle must not end a schedule. A desk's word does end it.
 
+**Wrong guess.** The first fix gave no way back. The test of the fixes lost the new hub, and the old one refused takes for good. A superseded schedule is now not live to desks, and an order begins an era above the one that its venues know.
+
 **Test.** `OldDisks.AHubThatWasForcedOff*`.
 
 **Cost.** The old hub's operators get `unknown`.

@@ -14,6 +14,10 @@ That also stops the clone, which does not reach the other hub's desk. Three wait
 **Wrong guesses.** `Papers::answered` looked like the count to send, but it lagged behind the answers that were released. Ticks that are committed together are now answered together, so the count is exact.
 Receivers are no witnesses: a frame airs before it is saved, so every power cut would need an order.
 
+The test of the fixes found two faults in the first one. An `unknown` during a start carried the new generation with a count of 0, which wiped the desk's note. A router now names nothing until its generation is on two disks.
+And with the only desk dead beside one router, a restart of another left the show dark, with nobody to order it. With every desk silent, a router that never stopped now starts with its partner, if both had outlasted the third.
+That is no proof, and docs/schedule-safety.md names the case that it misses. After a power cut those two still wait, until a desk runs somewhere.
+
 **Tests.** `OldDisks.OfTwoRouters*`, `OldDisks.OfAllThree*`, `StartsWithADesk.*`, and `schedule_sim snapshots`, which puts back the disks of routers with and without seats.
 
 **Cost.** Two routers no longer start by themselves while any desk of the show is silent. So after the loss of a hub with one router and a desk, a restart of either other router needs an order.

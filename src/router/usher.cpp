@@ -120,6 +120,16 @@ bool Usher::is_superseded(MonoTime now) const {
   return !std::ranges::includes(deny_it, say_so);
 }
 
+std::uint64_t Usher::era_at_media_peers() const {
+  std::uint64_t latest = 0;
+  for (const Id peer : media_peers_) {
+    const std::uint64_t era = node_.seatings().known_at(peer, production_->id).era;
+    // A false number must not use up the production's eras.
+    if (era < first_era(production_->added) + first_era(1) / 2) latest = std::max(latest, era);
+  }
+  return latest;
+}
+
 void Usher::on_answer(MonoTime now, Id from, SeatAnswer answer) {
   candidates_[from].answered = now;
   candidates_[from].answer = std::move(answer);

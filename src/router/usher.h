@@ -52,6 +52,8 @@ class Usher {
   /// All its receivers, or all the gateways that it reaches, know of a later era on other routers. What it
   /// acknowledged now would be lost.
   bool is_superseded(MonoTime now) const;
+  /// The latest of this production's eras that a gateway or a receiver knows of. An order must outrank it.
+  std::uint64_t era_at_media_peers() const;
 
  private:
   /// A router that may be given a seat.

@@ -112,8 +112,7 @@ std::vector<Milestone> answers_known_to(std::span<const Offer> offers) {
 }
 
 /// What an era begins with. A router that has left may have bookings that have since been cancelled. So its
-/// ledger counts only as a later state of a seated router's, or if the desks show that nothing has happened
-/// since.
+/// ledger counts only as a later state of a seated router's.
 const Ledger& ledger_to_inherit(const Founding::Scene& scene, std::vector<Offer> offers) {
   if (const Caller* ahead = ahead_of(scene, offers))
     offers.push_back({.terms = *ahead->standing.starting, .ledger = &ahead->ledger.value()});
@@ -123,11 +122,8 @@ const Ledger& ledger_to_inherit(const Founding::Scene& scene, std::vector<Offer>
   std::ranges::copy_if(offers, std::back_inserter(seated),
                        [](const Offer& each) { return !each.terms.has_left; });
   const Ledger& best_seated = *most_advanced(seated).ledger;
-  const std::vector<Milestone> answered = answers_known_to(offers);
   const auto is_of_use = [&](const Offer& offer) {
-    const auto lacks = std::bind_front(&Ledger::lacks, offer.ledger);
-    return (best_seated.generation != Generation{} && !lacks(best_seated.milestone())) ||
-           (scene.conditions.desks.is_whole && !answered.empty() && std::ranges::none_of(answered, lacks));
+    return best_seated.generation != Generation{} && !offer.ledger->lacks(best_seated.milestone());
   };
   std::ranges::copy_if(offers, std::back_inserter(seated), is_of_use);
   return *most_advanced(seated).ledger;

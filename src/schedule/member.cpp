@@ -216,9 +216,11 @@ FrameNumber Member::durable() const {
 }
 
 Milestone Member::answered() const {
+  if (!trusted()) return {};
   const FrameNumber saved = saved_and_agreed();
   for (const Unanswered& each : unanswered_) {
-    if (each.ticks.last > saved) return {ledger_.generation, each.commands_before};
+    if (each.ticks.last <= saved) continue;
+    return each.commands_before == 0 ? Milestone{} : Milestone{ledger_.generation, each.commands_before};
   }
   return ledger_.milestone();
 }

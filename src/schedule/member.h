@@ -109,7 +109,7 @@ class Member {
   FrameNumber confirmed() const { return trusted() ? cross_check_.confirmed() : kNoTick; }
   /// An answer may be released if its tick is no later than this. It is kNoTick unless `trusted()`.
   FrameNumber durable() const;
-  /// Counts the commands up to that tick.
+  /// Counts the commands up to that tick. It is empty until this generation's first state is on two disks.
   Milestone answered() const;
   /// When it last heard of another generation of its era that must yield to its own.
   MonoTime prevailed_at() const { return prevailed_at_; }
@@ -218,6 +218,8 @@ class Member {
   std::optional<MonoTime> starting_since_;
   bool has_left_ = false;  ///< As in Starting, like the next.
   std::vector<Milestone> desks_answered_;
+  Life last_partner_;  ///< It has left to start with that process, whose router and it had outlasted the
+                       ///< third.
 
   // Only in a generation.
   bool is_in_generation_ = false;

@@ -14,6 +14,7 @@ constexpr Duration kStalledAfter = 2s;
 constexpr Duration kWaitForClocks = 2s;
 /// A generation whose seats the show's nodes rule out has this long to meet the other, and prevail.
 constexpr Duration kTimeToPrevail = 5s;
+constexpr Duration kThirdDroppedOutAfter = 500ms;
 
 }  // namespace
 
@@ -79,8 +80,11 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
     if (auto ledger = applicant_.poll(standing(now), callers_))
       return enter(now, *std::move(ledger), effects);
   }
+  // With no desk to ask or to give an order, a router that never stopped is the witness.
+  Conditions witnessed = conditions;
+  witnessed.desks.is_whole |= conditions.desks.are_all_silent && callers_.of(last_partner_) != nullptr;
   const Founding::Outcome outcome =
-      founding_.poll({now, setup_, conditions, standing(now), ledger_, callers_});
+      founding_.poll({now, setup_, witnessed, standing(now), ledger_, callers_});
   if (const Proposal* proposal = founding_.proposal())
     papers_.number = std::max(papers_.number, proposal->generation.number);
   if (outcome == Founding::Outcome::kWaits) return;
@@ -118,6 +122,7 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
   founding_.finish();
   applicant_ = {};
   starting_since_.reset();
+  last_partner_ = kNoLife;
   is_in_generation_ = true;
   has_heard_a_vote_ = is_unseated_ = false;
   doubt_of_partner_ = Doubt::kNone;
@@ -219,7 +224,15 @@ bool Member::must_start_with(MonoTime now, const DesksWord& desks, const Standin
     doubt_of_partner_ = Doubt::kThirdMissing;
     return false;
   }
-  if (partner.starting && !desks.is_whole) {
+  last_partner_ = kNoLife;
+  if (partner.starting) {
+    const int place = seat_held(*partner.starting, ledger_).value();
+    const bool had_outlasted_third =
+        place != self_ && !peers_[place].third_hop.up &&
+        peers_[third_of(self_, place)].heard + kThirdDroppedOutAfter + silence() < peers_[place].heard;
+    if (had_outlasted_third && desks.are_all_silent) last_partner_ = partner.life;
+  }
+  if (partner.starting && !desks.is_whole && last_partner_ == kNoLife) {
     doubt_of_partner_ = desks.is_awaited ? Doubt::kNone : Doubt::kDeskMissing;
     return false;
   }

@@ -47,8 +47,9 @@ Duration usual_lead(const Show& show, const Production& production);
 /// What the show's desks say of the answers that they have given out.
 struct DesksWord {
   std::span<const Milestone> answered;
-  bool is_whole = true;     ///< Every desk has spoken since the schedule last ran.
-  bool is_awaited = false;  ///< One that has not is likely to do so in a moment.
+  bool is_whole = true;         ///< Every desk has spoken since the schedule last ran.
+  bool is_awaited = false;      ///< One that has not is likely to do so in a moment.
+  bool are_all_silent = false;  ///< So nobody can give an order.
 };
 
 /// What a member is told of the world at each poll.

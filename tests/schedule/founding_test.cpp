@@ -187,6 +187,17 @@ TEST_F(StartsWithADesk, TwoThatLackAnAnswerWaitForTheThird) {
   EXPECT_TRUE(on_time(0) && has(0, take));
 }
 
+TEST_F(StartsWithADesk, ARouterNamesNoMilestoneUntilItsGenerationIsOnTwoDisks) {
+  acknowledged_take();
+  cut_power({0, 1});
+  for (int turns = 0; turns < 1500; ++turns) {
+    const Milestone answered = logic(0).answered();
+    ASSERT_EQ(answered, logic(0).durable() == kNoTick ? Milestone{} : logic(0).ledger().milestone());
+    run(2ms, {0, 1});
+  }
+  EXPECT_EQ(logic(0).answered().commands, 1);
+}
+
 TEST_F(StartsWithADesk, TwoWaitForItButThreeDoNot) {
   const std::uint64_t take = roll_back_a_take();
   restart(1);

@@ -176,7 +176,6 @@ TEST_F(OldDisks, OfAllThreeAreFoundOutByADeskThatComesLate) {
   start(studio, {"b/desk"});
   studio.world.run_for(5s);
   EXPECT_THAT(forks(kRouters), HasSubstr("b/desk"));
-              testing::ContainsRegex("anna's take on home/out1.*anna's lock of home/out1"));
   restart(studio);
   expect_on_air("v1/cam4", "");
 }
@@ -248,13 +247,24 @@ TEST_F(OldDisks, OfRoutersThatWereLeftBringNothingBackAfterAForcedMoveBack) {
   EXPECT_FALSE(studio.view().view->outputs.at(kOutput).cuts.contains(booking));
 }
 
-TEST_F(OldDisks, OfRoutersThatWereLeftServeAnOrderIfNothingHasBeenAnsweredSince) {
-  work_in_b();
+TEST_F(OldDisks, OfRoutersThatWereLeftBringNothingBackThoughNoDeskRecallsWhatFollowed) {
+  studio.press(Lock{kOutput});
   move_to_hub_b(kRouters);
-  stop(studio, kInB);
+  ASSERT_EQ(press_in_b(Lock{kOutput, false}).result, Result::kAck);
+  stop(studio, kHubB);
+  studio.cluster.disk(id_of("b/desk")).contents.records.put("show/answered", std::nullopt);
+  restart(studio, {"b/desk"});
   apply(on(kRouters, kRouters));
   order();
-  expect_work_kept();
+  expect_on_air("v1/cam1", "");
+}
+
+TEST_F(OldDisks, AreNotFearedByARouterThatOutlastedTheThirdIfNoDeskCouldGiveAnOrder) {
+  stop(studio, {"a/r3", "a/desk", "b/desk"});
+  studio.world.run_for(2s);
+  restart(studio, {"a/r1"});
+  studio.world.run_for(6s);
+  EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4");
 }
 
 TEST_F(OldDisks, FromBeforeAMoveStartNothingByThemselvesThoughTheFileWantsTheirRouters) {
@@ -277,6 +287,13 @@ TEST_F(OldDisks, AHubThatWasForcedOffAcknowledgesNothingOnceItsVenueKnows) {
   ASSERT_TRUE(studio.view("b").live);
   EXPECT_EQ(studio.press(Lock{kOutput}).result, Result::kUnknown);
   EXPECT_THAT(alarms(studio, "a/r1", "schedule_superseded"), HasSubstr("no more commands"));
+
+  stop(studio, kHubB);
+  studio.desk().post([this](MonoTime now) { studio.desk().order_start(now, kHome); });
+  studio.world.run_for(7s);
+  const Answer take = studio.press(Take{to(3)});
+  ASSERT_EQ(take.result, Result::kAck) << "an order takes it back";
+  EXPECT_EQ(studio.shown(take.frame), "v1/cam3");
 }
 
 TEST_F(OldDisks, AHubThatWasForcedOffWithItsVenueNamesTheCommandsThatAreLost) {

@@ -38,7 +38,9 @@ void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
 void EraAsker::order(MonoTime now) {
   // Its tickets are good, so it needs no catalogue.
   if (schedule::needs_only_consent(member_.doubt())) return member_.give_order();
-  if (!needs_order(now)) return;
+  const bool is_superseded = member_.votes() && usher_.is_superseded(now);
+  if (!needs_order(now) && !is_superseded) return;
+  to_outrank_ = is_superseded ? usher_.era_at_media_peers() : 0;
   ordered_until_ = now + kOrderLasts;
   ordered_in_ = member_.papers().era;
 }
@@ -58,18 +60,20 @@ bool EraAsker::hears_catalogue(MonoTime now) const { return heard_at_ > now - 1s
 
 MonoTime EraAsker::poll(MonoTime now) {
   if (!member_.needs_order()) doubted_since_ = now;
-  if (usher_.is_running(now) && !member_.needs_order()) {
+  if (usher_.is_running(now) && !member_.needs_order() &&
+      (to_outrank_ <= member_.papers().era || now >= ordered_until_)) {
     ordered_until_ = MonoTime::min();
     return kNever;
   }
   if (now < ask_at_) return ask_at_;
   const schedule::Papers& papers = member_.papers();
+  const bool is_ordered = now < ordered_until_ && ordered_in_ == papers.era;
   const EraRequest request{.production = id_,
                            .added = node_.show().productions.at(id_).added,
-                           .era = papers.era,
+                           .era = is_ordered ? std::max(papers.era, to_outrank_) : papers.era,
                            .drawn_for = papers.drawn.era,
                            .ticket = member_.drawn_ticket().value_or(kNoTicket),
-                           .is_ordered = now < ordered_until_ && ordered_in_ == papers.era};
+                           .is_ordered = is_ordered};
   for (const Id router : node_.show().catalogue) node_.call(now, router, Topic::kEraRequest, request);
   return ask_at_ = now + kAskEvery;
 }

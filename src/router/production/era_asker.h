@@ -32,6 +32,7 @@ class EraAsker {
   MonoTime doubted_since_;  ///< Or since an era was last called for.
   MonoTime ordered_until_ = MonoTime::min();
   std::uint64_t ordered_in_ = 0;  ///< The order is spent once there is a later era.
+  std::uint64_t to_outrank_ = 0;  ///< The era that had superseded this one when the order came, if any.
 };
 
 }  // namespace framelock

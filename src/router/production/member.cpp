@@ -109,7 +109,7 @@ void ProductionMember::on_submission(MonoTime now, Id from, const Submission& su
 
 void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest& inquiry) {
   if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
-    watchers_.on_watch(now, desk, *watch);
+    if (!usher_.is_superseded(now)) watchers_.on_watch(now, desk, *watch);
   } else {
     era_asker_.order(now);
   }
@@ -337,7 +337,8 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm(
         "schedule_superseded", name,
         "Its venues or receivers say that it has been ordered to start on other routers, which this one "
-        "does not reach. This router takes no more commands for it. Use a desk that reaches those.");
+        "does not reach. This router takes no more commands for it. Use a desk that reaches those. "
+        "If they are gone for good, order a start, which goes on without what they acknowledged.");
   }
   for (const auto& [router, heard] : member_.clones()) {
     if (now >= heard + kMendedAlarmLasts || !node_.show().nodes.contains(router)) continue;

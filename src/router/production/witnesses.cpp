@@ -94,8 +94,9 @@ std::vector<Id> Witnesses::poll(MonoTime now) {
 }
 
 schedule::DesksWord Witnesses::word(MonoTime now) const {
-  schedule::DesksWord word{answered_};
+  schedule::DesksWord word{.answered = answered_, .are_all_silent = true};
   for (const auto& [id, desk] : desks_) {
+    word.are_all_silent &= desk.in_reach_since == kNever;
     if (has_spoken(now, desk)) continue;
     word.is_whole = false;
     const MonoTime since =
