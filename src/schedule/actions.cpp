@@ -16,6 +16,11 @@ namespace {
 /// Two dates of one sender tell their order only if they are further apart than a client's clock may stray.
 constexpr Duration kDateError = 100ms;
 
+/// A sender repeats a side preview by itself, so that must overtake no take or lock. It has records of its
+/// own among the last commands, which only previews are held to. These are mixed into the records' keys.
+constexpr std::uint64_t kMainRecord = 0;
+constexpr std::uint64_t kSideRecord = ~kMainRecord;
+
 /// Each action gives the reason to refuse it, or kNone once it is done.
 struct Step {
   ScheduleState& state;
@@ -34,12 +39,15 @@ struct Step {
     const Reason reason = std::visit(*this, command.action);
     if (reason != Reason::kNone || command.replaces) return reason;
     bring_followers_along();
-    // A sender repeats such a preview by itself, which is no newer choice.
-    if (command.only_own &&
-        std::ranges::none_of(changes, [](const auto& each) { return each.second.empty(); }))
-      return reason;
-    for (const Id id : in_order) note_as_last(state.outputs.at(id));
+    for (const Id id : in_order)
+      note_as_last(state.outputs.at(id), was_kept_beside(id) ? kSideRecord : kMainRecord);
     return reason;
+  }
+
+  /// Whether all that it did on that output was to add side previews.
+  bool was_kept_beside(Id id) const {
+    return std::holds_alternative<Preview>(command.action) && command.only_own && !changes.at(id).empty() &&
+           std::ranges::count(state.outputs.at(id).previews, command.id, &Previewed::id) == 0;
   }
 
   /// A booking airs on its own frame, so it stands apart from its sender's order.
@@ -55,13 +63,31 @@ struct Step {
     return command.order.pressed && other > ShowTime() && *command.order.pressed < other - kDateError;
   }
 
-  /// Numbers are compared under one sender's name, and dates among all of one client's commands.
+  /// Against another command of its sender. A sender may start its numbers again after kAnswerLife, so they
+  /// tell the order only of presses that are no further apart.
+  bool is_older_than(std::uint64_t sequence) const {
+    const CommandId other{command.id.sender, sequence};
+    const FrameNumber life = state.rate.frames_in(kAnswerLife);
+    for (auto at = state.answers.lower_bound({other}); at != state.answers.end() && at->first.id == other;
+         ++at) {
+      const FrameNumber later_by = at->second.pressed - command.pressed;
+      if (later_by > life || (later_by >= -life && command.id.sequence < sequence)) return true;
+    }
+    return false;
+  }
+
   bool is_overtaken_on(Id id) const {
     const OutputState* output = lookup(state.outputs, id);
     if (output == nullptr) return false;
-    const LastCommand* of_sender = lookup(output->last_commands, hash_of_sender(command.id.sender));
-    if (of_sender != nullptr && command.id.sequence < of_sender->sequence) return true;
-    const LastCommand* last = lookup(output->last_commands, client);
+    return is_overtaken_in(*output, kMainRecord) ||
+           (std::holds_alternative<Preview>(command.action) && is_overtaken_in(*output, kSideRecord));
+  }
+
+  /// Numbers are compared under one sender's name, and dates among all of one client's commands.
+  bool is_overtaken_in(const OutputState& output, std::uint64_t record) const {
+    const LastCommand* of_sender = lookup(output.last_commands, hash_of_sender(command.id.sender) ^ record);
+    if (of_sender != nullptr && is_older_than(of_sender->sequence)) return true;
+    const LastCommand* last = lookup(output.last_commands, client ^ record);
     return last != nullptr &&
            (is_pressed_before(last->pressed) ||
             (!command.order.is_numbered_by_client && is_pressed_before(last->numbered_pressed)));
@@ -69,16 +95,16 @@ struct Step {
 
   bool is_overtaken_by(const Switch& booking) const {
     if (booking.id.sender == command.id.sender) {
-      if (command.id.sequence < booking.id.sequence) return true;
+      if (is_older_than(booking.id.sequence)) return true;
       if (command.order.is_numbered_by_client) return false;
     }
     return booking.client == client && is_pressed_before(booking.pressed);
   }
 
-  void note_as_last(OutputState& output) const {
-    LastCommand& of_sender = output.last_commands[hash_of_sender(command.id.sender)];
+  void note_as_last(OutputState& output, std::uint64_t record) const {
+    LastCommand& of_sender = output.last_commands[hash_of_sender(command.id.sender) ^ record];
     of_sender.sequence = command.id.sequence;
-    LastCommand& last = output.last_commands[client];
+    LastCommand& last = output.last_commands[client ^ record];
     of_sender.tick = last.tick = tick;
     ShowTime& pressed = command.order.is_numbered_by_client ? last.numbered_pressed : last.pressed;
     pressed = std::max(pressed, command.order.pressed.value_or(pressed));
@@ -258,6 +284,12 @@ struct Step {
       cut.with_leader = WithLeader::kWholly;
     } else if (changes.contains(output.leader.value_or(Id{})) && output.locked_by.empty()) {
       cut.with_leader = WithLeader::kInPart;
+      const Sources& asked = changes_of(command).at(id);
+      const Sources own = asked.empty() ? output.preview() : asked;
+      for (std::size_t layer = 0; layer < output.layers(); ++layer) {
+        if (is_named(sources, layer) && !is_named(own, layer))
+          cut.borrowed.push_back(static_cast<Level>(layer));
+      }
     }
     if (cut.is_booking() && command.order.pressed) {
       cut.client = client;

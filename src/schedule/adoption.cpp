@@ -146,7 +146,7 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
     }
     reshape(output, shape, adopt, open);
   }
-  if (adopt.leaders) adopt_leaders(state, tick, *adopt.leaders);
+  if (adopt.leaders) adopt_leaders(state, tick, std::max(open, adopt.cold), *adopt.leaders);
   note_adoption(state, adopt);
 }
 

@@ -86,6 +86,16 @@ void borrow_layers(const Switch& before, Switch& cut, const Switch& leaders, std
   }
 }
 
+/// Leaves only what takes named for the follower itself.
+void drop_leaders_cuts(OutputState& follower, FrameNumber from) {
+  Cuts& cuts = follower.cuts;
+  for (auto at = cuts.lower_bound(std::max(from, cuts.begin()->first + 1)); at != cuts.end();) {
+    give_back_layers(at->second);
+    follow_on(std::prev(at)->second, at->second, follower.layers());
+    at = at->second.with_leader == WithLeader::kWholly ? cuts.erase(at) : std::next(at);
+  }
+}
+
 }  // namespace
 
 void add_followers(const ScheduleState& state, const Command& take, Changes& changes) {
@@ -113,10 +123,12 @@ void add_followers(const ScheduleState& state, const Command& take, Changes& cha
   }
 }
 
-void adopt_leaders(ScheduleState& state, FrameNumber tick, const std::map<Id, Id>& leaders) {
+void adopt_leaders(ScheduleState& state, FrameNumber tick, FrameNumber from,
+                   const std::map<Id, Id>& leaders) {
   for (auto& [id, output] : state.outputs) {
     const Id leader = leaders.contains(id) ? leaders.at(id) : Id{};
     if (std::exchange(output.leader, leader) == leader) continue;
+    if (leader != Id{}) drop_leaders_cuts(output, from);
     for (auto& [frame, cut] : output.cuts) {
       cut.with_leader = WithLeader::kNo;
       cut.borrowed.clear();

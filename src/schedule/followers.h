@@ -13,8 +13,9 @@ namespace framelock {
 /// Puts into a take's changes the followers that go along with it, and takes out those that do not.
 void add_followers(const ScheduleState& state, const Command& take, Changes& changes);
 
-/// An output that follows no longer keeps the bookings that it has, as its own.
-void adopt_leaders(ScheduleState& state, FrameNumber tick, const std::map<Id, Id>& leaders);
+/// An output that follows no longer keeps the bookings that it has, as its own. One that gets another leader
+/// loses the old one's, starting at `from`, by when the sources that then stay on air can arrive.
+void adopt_leaders(ScheduleState& state, FrameNumber tick, FrameNumber from, const std::map<Id, Id>& leaders);
 /// Keeps what a command says of leaders, where no Adopt has said it.
 void learn_leaders(ScheduleState& state, const Command& command);
 

@@ -117,6 +117,29 @@ TEST(Overtaking, HoldsForARetryThatHasNoDate) {
   EXPECT_EQ(machine.apply(lost).reason, Reason::kOvertaken);
 }
 
+TEST(Overtaking, ASenderMayNumberFromOneAgainAfterAPause) {
+  for (const Action& action : std::vector<Action>{take(kOut1, 8), CancelAt{kBooked}}) {
+    Machine machine;
+    machine.sequence = 50;
+    ASSERT_EQ(machine.press("anna", exact(kOut1, 7, kBooked)).result, Result::kAck);
+    ASSERT_EQ(machine.press("anna", take(kOut1, 7)).result, Result::kAck);
+    machine.tick += kAnswerLifeFrames + 1;
+    machine.sequence = 0;
+    EXPECT_EQ(machine.press("anna", action).reason, Reason::kNone) << action.index();
+  }
+}
+
+TEST(Overtaking, HoldsForAPatientCommandFromBeforeItsSenderNumberedAgain) {
+  Machine machine;
+  machine.sequence = 50;
+  JudgedCommand stuck = machine.judged("anna", take(kOut1, 7));
+  stuck.command.patience = kMaxPatience;
+  machine.tick += kAnswerLifeFrames + 1;
+  machine.sequence = 0;
+  ASSERT_EQ(machine.press("anna", take(kOut1, 8)).result, Result::kAck);
+  EXPECT_EQ(machine.apply(stuck).reason, Reason::kOvertaken);
+}
+
 TEST(Overtaking, IsNotDoneByABookingOrARefusal) {
   Machine machine;
   const JudgedCommand stuck = machine.judged("anna", take(kOut1, 2));

@@ -144,6 +144,44 @@ TEST_F(Follower, ThatATakeDoesNotListIsRefusedAndStopsNoRouter) {
   EXPECT_EQ(apply(odd).reason, Reason::kMalformed);
 }
 
+/// With a third output that could lead.
+struct FollowerOfAnother : Follower {
+  FollowerOfAnother() { follow(kLeader); }
+
+  void follow(Id leader) {
+    Changes outputs = initial;
+    outputs[kOut3] = initial.at(kLeader);
+    Adopt next = adopt_of(outputs, tick + kColdFrames, state.adoption.version + 1);
+    next.leaders = std::map<Id, Id>{{kFollower, leader}};
+    apply_slot(state, tick, 0, {.adopt = next});
+  }
+  void book(const Changes& changes, FrameNumber frame) { must("anna", Take{changes, frame, frame, true}); }
+};
+
+TEST_F(FollowerOfAnother, SwapsTheOldLeadersBookingsForTheNewOnes) {
+  for (const FrameNumber frame : {kBooked, kBooked + 1}) book({{kLeader, {camera(3), camera(4)}}}, frame);
+  book({{kOut3, {camera(5), camera(6)}}}, kBooked);
+  follow(kOut3);
+  for (const FrameNumber frame : {kBooked, kBooked + 1})
+    EXPECT_EQ(shown(kFollower, frame), shown(kOut3, frame));
+  const Take later{{{kOut3, {kBars, kBars}}}, kBooked + 1, kBooked + 1, true};
+  EXPECT_EQ(press("anna", later).result, Result::kAck);
+  EXPECT_EQ(on_air(kFollower, kBooked + 1), kBars);
+}
+
+TEST_F(FollowerOfAnother, KeepsOnlyWhatABookingNamedForItself) {
+  book({{kLeader, {camera(3), camera(4)}}, {kFollower, {kNotNamed, kBars, kFrench}}}, kBooked);
+  follow(kOut3);
+  EXPECT_EQ(shown(kFollower, kBooked), (Sources{camera(1), kBars, kFrench}));
+}
+
+TEST_F(FollowerOfAnother, KeepsABookingThatIsTooNearToCallOff) {
+  const FrameNumber near = tick + 25;
+  book({{kLeader, {camera(3), camera(4)}}}, near);
+  follow(kOut3);
+  EXPECT_EQ(on_air(kFollower, near), camera(3));
+}
+
 int draw(int low, int high) { return *rc::gen::resize(100, rc::gen::inRange(low, high + 1)); }
 
 /// Random commands, with a record of the takes that stand.

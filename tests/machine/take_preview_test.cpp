@@ -145,5 +145,20 @@ TEST(Previews, OneThatIsOnlyItsSendersLeavesAnothersAndLapses) {
   EXPECT_TRUE(seen().side_previews.empty());
 }
 
+TEST(Previews, OneThatIsOnlyItsSendersOvertakesOlderPreviewsAndIfItStandsTakesToo) {
+  for (const std::string first : {"anna", "ben"}) {
+    Machine machine;
+    machine.press(first, preview(kOut1, 9));
+    const JudgedCommand older_take = machine.judged("anna", Take{{{kOut1, {}}}});
+    const JudgedCommand older = machine.judged("anna", preview(kOut1, 8));
+    JudgedCommand older_own = machine.judged("anna", preview(kOut1, 8));
+    older_own.command.only_own = true;
+    preview_only_own(machine, "anna", preview(kOut1, 7));
+    EXPECT_EQ(machine.apply(older_take).reason, first == "anna" ? Reason::kOvertaken : Reason::kNone);
+    EXPECT_EQ(machine.apply(older).reason, Reason::kOvertaken) << first;
+    EXPECT_EQ(machine.apply(older_own).reason, Reason::kOvertaken) << first;
+  }
+}
+
 }  // namespace
 }  // namespace framelock
