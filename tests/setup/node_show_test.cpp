@@ -376,7 +376,7 @@ TEST_F(Folder, NeverUndoesAnothersChange) {
   expect_running(farther, "");
   reload(replaced(first, "outputs = 3", "outputs = 4"));
   EXPECT_FALSE(request);
-  expect_running(farther, "show_differs");
+  expect_running(farther, "show_refused");
 
   reload(farther);
   expect_running(farther, "");
@@ -421,7 +421,7 @@ TEST_F(Folder, AsksAgainAfterAnotherFileHasBeenRefusedButNotAfterItHasBeenApplie
   apply_elsewhere(narrower);
   node->take(in_force);
   EXPECT_FALSE(node->next_request(std::nullopt));
-  expect_running(narrower, "show_differs");
+  expect_running(narrower, "show_refused");
 }
 
 TEST_F(Folder, SharesTheVerdictOnAFileThatAnotherNodeHasProposedAndAsksAgainAtTheNextReload) {
@@ -564,7 +564,7 @@ TEST_F(NewFolder, KeepsItsHomeUnderStoresIfNothingCanBeMadeBesideTheFile) {
   EXPECT_EQ(state_folder(file), beside);
 }
 
-TEST_F(Folder, MeetsAtTheAddressesOfAnEditedFileUntilTheRoutersSayOtherwise) {
+TEST_F(Folder, MeetsAtTheAddressesOfAnEditedFileUntilAVersionChangesThem) {
   lose_key();
   edit(replaced(first, "10.2.1.1:7000", "10.2.9.1:7000"));
   const auto address = [&] {
@@ -578,7 +578,13 @@ TEST_F(Folder, MeetsAtTheAddressesOfAnEditedFileUntilTheRoutersSayOtherwise) {
   }
   in_force.number = 2;
   node->take(in_force);
-  EXPECT_EQ(address(), "10.2.1.1");
+  EXPECT_EQ(address() + alarms(), "10.2.9.1");
+  in_force.number = 3;
+  in_force.file.text = replaced(first, "10.2.1.1:7000", "10.2.8.1:7000");
+  node->take(in_force);
+  EXPECT_EQ(address(), "10.2.8.1");
+  start("v1");
+  EXPECT_EQ(address(), "10.2.8.1");
 }
 
 TEST_F(Folder, KeepsAMachinesOwnSettingsThroughVersionsAndTakesTheRestFromThose) {
@@ -593,14 +599,64 @@ TEST_F(Folder, KeepsAMachinesOwnSettingsThroughVersionsAndTakesTheRestFromThose)
   expect_running(first, "");
   EXPECT_EQ(node->self().paths.at(1).interface, "fibre");
 
-  EXPECT_EQ(node->take(in_force), Step::kRestart);
+  EXPECT_EQ(node->take(in_force), Step::kReload);
   for (const bool is_there : {true, false}) {
     if (!is_there) fs::remove(file);
     start("v1");
     EXPECT_EQ(node->self().paths.at(1).interface, "fibre");
-    EXPECT_EQ(node->self().metrics.port, 9100);
+    EXPECT_FALSE(node->self().metrics.is_set());
     EXPECT_EQ(alarms(), "");
   }
+}
+
+TEST_F(Folder, TakesNoStoreOrSecretsFromAVersionEvenIfItsCopyIsStaleOrMissing) {
+  start("london/r1");
+  for (const std::string folder : {"one", "two"}) {
+    ++in_force.number;
+    in_force.file.text = fmt::format("stores = \"{0}\"\nsecrets = \"{0}\"\n{1}", folder, farther);
+    EXPECT_EQ(node->take(in_force), Step::kReload);
+    EXPECT_EQ(node->self().store, scratch / "stores/london/r1");
+    EXPECT_EQ(node->show()->secrets, scratch / "secrets");
+    fs::remove(file);
+  }
+}
+
+TEST_F(Folder, StaysAfterAnUpgradeInTheStoreThatAVersionHadGivenIt) {
+  start("london/r1");
+  apply_elsewhere("stores = \"ssd\"\n" + farther);
+  node->take(in_force);
+  const OwnNote old{.own = {1}, .old_seen = {{"secrets", "secrets"}, {"store", "stores/london/r1"}}};
+  node->records().put(std::string(kOwnNoteRecord), encode(old), {});
+  stop();
+  start("london/r1");
+  EXPECT_EQ(node->self().store, scratch / "ssd/london/r1");
+  apply_elsewhere("stores = \"ssd\"\n" + first);
+  EXPECT_EQ(node->take(in_force), Step::kReload);
+  stop();
+  edit("stores = \"large\"\n" + first);
+  start("london/r1");
+  EXPECT_EQ(node->self().store, scratch / "large/london/r1");
+}
+
+TEST_F(Folder, StartsOnItsCopyIfItCannotReadItsVersionAndTakesAForcedFileInItsPlace) {
+  ++in_force.number;
+  in_force.file.text += "unknown_key = 1\n";
+  node->records().put(std::string(kVersionRecord), encode(in_force), {});
+  stop();
+  start("v1");
+  expect_running(first, "It cannot read version 2");
+  const ShowKey key = read_show_key(scratch / "secrets").value();
+  node->take({key.id, 3, prepare_change(in_force, file, key, {.force = true}).file});
+  expect_running(first, "");
+}
+
+TEST_F(Folder, RefusesAStillThatIsNamedTwoWaysOnlyInANewFile) {
+  const std::string twice =
+      fmt::format("stills = [\"slate.png\"]\n{}fallback = \"{}\"\n", first, (scratch / "slate.png").string());
+  EXPECT_THAT(refusal([&] { pack_show(scratch.write("other.toml", twice), nullptr); }),
+              HasSubstr("same name"));
+  in_force.file.text = twice;
+  EXPECT_EQ(why_unreadable(in_force, "/etc/framelock/show.toml"), std::nullopt);
 }
 
 TEST_F(Folder, LeavesItsStoreAfterACrashOnlyOnceThatHasGoneOrBeenCopied) {
