@@ -9,6 +9,6 @@
 **Fix.** The file is read all the while that a call is awaited, and again once it is made. If it has changed, the call is dropped and begun afresh. With a passphrase, encryption is always enforced.
 A call that is already up runs on, so that changing the file takes nothing off air.
 
-**Tests.** `Passphrase.*`. Both failed without the fix.
+**Tests.** `LivePassphrase.*`. Both failed without the fix. They are live, since a call has a real deadline. Under ThreadSanitizer they passed, but it reported three of libsrt's own locks as taken in a cycle.
 
 **Cost.** A waiting sidecar reads a small file a hundred times a second.

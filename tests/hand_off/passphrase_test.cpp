@@ -11,7 +11,7 @@ namespace framelock::sidecar {
 namespace {
 
 /// A listener that waits for one call after another, as a sidecar does.
-class Passphrase : public testing::Test {
+class LivePassphrase : public testing::Test {
  protected:
   void listen(const std::string& options) {
     write_private_file(scratch_ / "listener", "the-old-passphrase\n");
@@ -40,7 +40,7 @@ class Passphrase : public testing::Test {
   std::jthread listener_;
 };
 
-TEST_F(Passphrase, AListenerThatWaitsTakesUpAChangedFile) {
+TEST_F(LivePassphrase, AListenerThatWaitsTakesUpAChangedFile) {
   listen("latency=20000");
   write_private_file(scratch_ / "listener", "the-new-passphrase\n");
   ASSERT_TRUE(eventually([this] { return waits_ >= 2; }));
@@ -48,7 +48,7 @@ TEST_F(Passphrase, AListenerThatWaitsTakesUpAChangedFile) {
   EXPECT_TRUE(eventually([] { return gets_in("passphrase=the-new-passphrase"); }));
 }
 
-TEST_F(Passphrase, NoOptionLetsInACallerThatHasNone) {
+TEST_F(LivePassphrase, NoOptionLetsInACallerThatHasNone) {
   listen("enforced_encryption=0");
   EXPECT_FALSE(gets_in("enforced_encryption=0"));
   EXPECT_TRUE(eventually([] { return gets_in("passphrase=the-old-passphrase"); }));
