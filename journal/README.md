@@ -11,7 +11,7 @@ The last column names what a later entry has replaced.
 | [one-copy-for-a-hub](one-copy-for-a-hub.md) | From 9.8 times the bytes to 2.2, and a collapse that no simulation showed. | Its 12 rows, by [tall-blocks](tall-blocks.md); using every path, by [deadline](deadline.md); both replicas fetching, by [standby](standby.md). |
 | [tall-blocks](tall-blocks.md) | Fewer bytes for large frames, and whole copies for small ones. | Its 24 rows, by [thin-parity](bug-thin-parity.md). |
 | [every-byte](every-byte.md) | Where a venue's bytes go, what was saved, and why twins stay above 2.6. | |
-| [thin-copies](thin-copies.md) | The fewest bytes that any code could take at the same risk, and less parity where two resends fit. | |
+| [thin-copies](thin-copies.md) | The fewest bytes that any code could take at the same risk, and less parity where two resends fit. | The thin copies, by [thin-copies-lose-frames](bug-thin-copies-lose-frames.md). |
 | [small-frames](small-frames.md) | What a frame of one packet costs, and why a missing one must cost no more. | Its special cases, by [one-media-plane](one-media-plane.md) and [one-way-to-wake](one-way-to-wake.md). |
 | [one-media-plane](one-media-plane.md) | Five special cases for small frames, and the general rule behind each. | Which frames go as whole copies, by [tall-blocks](tall-blocks.md). |
 | [coded-or-duplicate](coded-or-duplicate.md) | Parity against whole copies under thirteen kinds of fault, and why `coded` is the default. | |
@@ -28,7 +28,7 @@ The last column names what a later entry has replaced.
 | [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
 | [world-saturday](world-saturday.md) | How far the target got, why two stops at once lose frames, and what its slices need. | |
 | [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
-| [shedding-by-rank](shedding-by-rank.md) | A machine that is behind gives up whole flows, in one order that all nodes share. | |
+| [shedding-by-rank](shedding-by-rank.md) | A machine that is behind gives up whole flows, in one order that all nodes share. | Its waits, by [outputs-stay-shed](bug-outputs-stay-shed.md). |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
@@ -188,6 +188,85 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [applied-secrets-path-stops-every-restart](bug-applied-secrets-path-stops-every-restart.md) | Applied secrets path stops every restart. |
+| [backup-does-not-start-at-other-addresses](bug-backup-does-not-start-at-other-addresses.md) | Backup does not start at other addresses. |
+| [cleared-preview-airs](bug-cleared-preview-airs.md) | A clear left a preview, and a take aired it. |
+| [continued-volume-passed-over](bug-continued-volume-passed-over.md) | A short log passed for whole after a restart. |
+| [damaged-answer](bug-damaged-answer.md) | A retry could get an answer that memory had damaged. |
+| [dead-venue-sheds-other-outputs](bug-dead-venue-sheds-other-outputs.md) | A venue that was cut off took other venues' outputs off air. |
+| [deleted-pages-come-back](bug-deleted-pages-come-back.md) | Deleted pages came back with a router that had been away. |
+| [edited-addresses-are-dropped-for-good](bug-edited-addresses-are-dropped-for-good.md) | Edited addresses are dropped for good. |
+| [followed-sound-is-no-use](bug-followed-sound-is-no-use.md) | A file took away a sound that a level followed. |
+| [follower-kept-old-leaders-bookings](bug-follower-kept-old-leaders-bookings.md) | A follower with a new leader aired the old one's bookings. |
+| [follower-left-behind](bug-follower-left-behind.md) | A follower stayed on the wrong camera. |
+| [forced-move-back-revives-a-booking](bug-forced-move-back-revives-a-booking.md) | A cancelled booking aired after a forced move back. |
+| [forced-move-hides-its-loss](bug-forced-move-hides-its-loss.md) | A forced move lost more than its dry run said. |
+| [forced-off-hub-acknowledges](bug-forced-off-hub-acknowledges.md) | A hub that had been forced off went on acknowledging. |
+| [go-of-another-matrix](bug-go-of-another-matrix.md) | A go cut without its crosspoint of another matrix. |
+| [green-lamp-on-anothers-preview](bug-green-lamp-on-anothers-preview.md) | The green lamp showed one camera, and the take aired another. |
+| [group-readable-tokens](bug-group-readable-tokens.md) | A store that its group could read lost its tokens and withdrawals. |
+| [hung-recorder-holds-its-receiver](bug-hung-recorder-holds-its-receiver.md) | A hung recording disk took a receiver's outputs off air. |
+| [hung-recorder-holds-new-sidecars](bug-hung-recorder-holds-new-sidecars.md) | A recording that was moved off a hung disk never began. |
+| [jitter-amid-cuts](bug-jitter-amid-cuts.md) | A burst of jitter amid cold cuts cost frames. |
+| [join-takes-a-file-that-its-key-did-not-sign](bug-join-takes-a-file-that-its-key-did-not-sign.md) | Join takes a file that its key did not sign. |
+| [lamp-between-two-desks](bug-lamp-between-two-desks.md) | A lamp blinked between two desks of different productions. |
+| [last-shows-bundle-opens-the-next](bug-last-shows-bundle-opens-the-next.md) | Last shows bundle opens the next. |
+| [log-misses-moved-channels](bug-log-misses-moved-channels.md) | The log missed `channels` that moved to another level. |
+| [log-names-a-silent-sound](bug-log-names-a-silent-sound.md) | The log named a sound that aired as silence. |
+| [long-patience](bug-long-patience.md) | A patience of over 30 s was not kept. |
+| [long-trailer](bug-long-trailer.md) | A long trailer ended any node. |
+| [move-after-the-upgrade](bug-move-after-the-upgrade.md) | A move just after the upgrade threw a schedule away. |
+| [move-blames-a-dead-router](bug-move-blames-a-dead-router.md) | A plain move raised an alarm about a dead router. |
+| [move-ends-before-its-log](bug-move-ends-before-its-log.md) | A move ended before its log was copied. |
+| [narrow-token-learns-names](bug-narrow-token-learns-names.md) | A narrow token could tell which hidden names exist. |
+| [new-stores-path-empties-every-router](bug-new-stores-path-empties-every-router.md) | New stores path empties every router. |
+| [next-shows-log-is-never-whole](bug-next-shows-log-is-never-whole.md) | Next shows log is never whole. |
+| [nmos-activation-on-a-full-disk](bug-nmos-activation-on-a-full-disk.md) | An NMOS activation that a full disk dropped was made at a restart. |
+| [nmos-half-rate](bug-nmos-half-rate.md) | NMOS refused a half-rate camera's own SDP file. |
+| [nmos-missed-activations](bug-nmos-missed-activations.md) | Two NMOS activations that were missed refused each other. |
+| [nmos-read-error](bug-nmos-read-error.md) | Two seconds of read errors lost the NMOS connections. |
+| [nmos-takes-an-srt-address](bug-nmos-takes-an-srt-address.md) | NMOS connected an input to an SRT camera's address. |
+| [numbering-again-was-overtaken](bug-numbering-again-was-overtaken.md) | A sender that numbered from 1 again was refused for 65 s. |
+| [old-hub-outranks-the-show](bug-old-hub-outranks-the-show.md) | Snapshots of a hub that had been left outranked the running show. |
+| [old-page-is-unmarked](bug-old-page-is-unmarked.md) | A saved page was read as its old self, with no mark. |
+| [old-passphrase-gets-in](bug-old-passphrase-gets-in.md) | An SRT listener let in its old passphrase, or none. |
+| [older-command-wins](bug-older-command-wins.md) | A sender's older command undid its newer one. |
+| [older-preview-undid-only-own](bug-older-preview-undid-only-own.md) | An older preview undid its sender's newer one. |
+| [one-routers-restart-applies-a-draft](bug-one-routers-restart-applies-a-draft.md) | One routers restart applies a draft. |
+| [outputs-stay-shed](bug-outputs-stay-shed.md) | Outputs stayed shed after their machine had recovered. |
+| [own-bind-is-lost-when-workers-change](bug-own-bind-is-lost-when-workers-change.md) | Own bind is lost when workers change. |
+| [own-recording-folder-is-ignored](bug-own-recording-folder-is-ignored.md) | Own recording folder is ignored. |
+| [own-setting-raises-an-alarm-for-good](bug-own-setting-raises-an-alarm-for-good.md) | Own setting raises an alarm for good. |
+| [page-edits-stop-takes](bug-page-edits-stop-takes.md) | A viewer's page edits held up every take. |
+| [panels-miss-a-cut](bug-panels-miss-a-cut.md) | Panels missed a cut that aired ahead of a cold connect. |
+| [past-productions-log-stays-behind](bug-past-productions-log-stays-behind.md) | A past production's log was lost in a move. |
+| [printed-steps-for-another-show-fail](bug-printed-steps-for-another-show-fail.md) | Printed steps for another show fail. |
+| [protect-shared-by-address](bug-protect-shared-by-address.md) | A panel cut another's protected output. |
+| [read-error-passed-for-damage](bug-read-error-passed-for-damage.md) | One read error set a sound store aside. |
+| [recording-ends-with-another-camera](bug-recording-ends-with-another-camera.md) | A removed recording ended with another camera's pictures. |
+| [refiling-drops-part-of-a-salvo](bug-refiling-drops-part-of-a-salvo.md) | An order under `schedule_ahead` deleted cuts from every log. |
+| [registrys-long-trailer](bug-registrys-long-trailer.md) | One answer from the NMOS registry ended the receiver. |
+| [reload-says-yes-and-applies-nothing](bug-reload-says-yes-and-applies-nothing.md) | Reload says yes and applies nothing. |
+| [removal-drops-a-take](bug-removal-drops-a-take.md) | Removing an output dropped its acknowledged takes. |
+| [reset-brings-a-withdrawn-token-back](bug-reset-brings-a-withdrawn-token-back.md) | Reset brings a withdrawn token back. |
+| [restart-of-a-router-brings-back-an-old-still](bug-restart-of-a-router-brings-back-an-old-still.md) | Restart of a router brings back an old still. |
+| [restart-waives-what-is-on-air](bug-restart-waives-what-is-on-air.md) | `apply --restart` took away the camera on air. |
+| [retry-after-a-removal](bug-retry-after-a-removal.md) | A retry got `unknown` once its camera had been removed. |
+| [router-on-a-new-disk-goes-to-its-old-address](bug-router-on-a-new-disk-goes-to-its-old-address.md) | Router on a new disk goes to its old address. |
+| [salvo-that-cannot-fire](bug-salvo-that-cannot-fire.md) | A salvo passed `check`, and could never be fired. |
+| [second-engineer-cannot-start-another-show](bug-second-engineer-cannot-start-another-show.md) | Second engineer cannot start another show. |
+| [show-file-in-chunks](bug-show-file-in-chunks.md) | A large show file could not be posted in chunks. |
+| [start-behind-a-desk](bug-start-behind-a-desk.md) | A start on rolled-back disks lost acknowledged commands. |
+| [still-named-two-ways-kills-every-router](bug-still-named-two-ways-kills-every-router.md) | Still named two ways kills every router. |
+| [still-names](bug-still-names.md) | A still's name could have a + or a control character. |
+| [tally-late-under-a-rundown](bug-tally-late-under-a-rundown.md) | Under a long rundown, a camera was on air before its lamp was red. |
+| [thin-copies-lose-frames](bug-thin-copies-lose-frames.md) | Thin copies lost frames to slow routers. |
+| [uncounted-refusals](bug-uncounted-refusals.md) | Two refusals at a limit were not counted. |
+| [unfit-sound-stops-a-fallback](bug-unfit-sound-stops-a-fallback.md) | A sound that did not fit its level stopped the picture's fallback. |
+| [unrelated-apply-puts-routers-on-their-old-stores](bug-unrelated-apply-puts-routers-on-their-old-stores.md) | Unrelated apply puts routers on their old stores. |
+| [unsynced-page-is-confirmed](bug-unsynced-page-is-confirmed.md) | A page that was on no disk was confirmed. |
+| [upgrade-refused-for-a-missed-edit](bug-upgrade-refused-for-a-missed-edit.md) | The upgrade was refused on the right file, if a router had missed the last edit. |
+| [upgrade-starts-on-empty-stores](bug-upgrade-starts-on-empty-stores.md) | The upgrade started on one old store and two empty ones. |
 | [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
 | [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
 | [uneven-sound-starts-late](bug-uneven-sound-starts-late.md) | A sound in uneven bursts was silent for its first seconds. |
