@@ -613,7 +613,7 @@ TEST_F(Folder, KeepsAMachinesOwnSettingsThroughVersionsAndTakesTheRestFromThose)
     start("v1");
     EXPECT_EQ(node->self().paths.at(1).interface, "fibre");
     EXPECT_FALSE(node->self().metrics.is_set());
-    EXPECT_EQ(alarms(), "");
+    expect_running(in_force.file.text, "");
   }
 }
 

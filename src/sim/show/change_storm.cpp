@@ -40,6 +40,7 @@ class ChangeStorm {
     if (recover_by(world.now() + kRecoversWithin + (faults_.are_several_disks_bad() ? kOrdersTake : 0s))) {
       // Faults may have followed each other throughout, so that there is no answer to audit.
       if (!stage_.outcome.counts.contains("commands acknowledged")) {
+        ++stage_.outcome.counts["late presses"];
         stage_.every(50ms, 200ms, world.now() + 2s, [this] { operators_.press(); });
         world.run_for(4s);
       }
