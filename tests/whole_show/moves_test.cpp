@@ -503,6 +503,17 @@ TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheyReachOnlyTheRece
   EXPECT_EQ(metric("a/r1", "schedule_joins_total"), 0);
 }
 
+TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheyReachTheDesks) {
+  abandon(kRouters, kInB);
+  order();
+  stop(studio, kInB);
+  start(studio, kRouters);
+  for (int look = 0; look < 800; ++look) {
+    studio.world.run_for(10ms);
+    ASSERT_LE(metric("a/r1", "schedule_joins_total"), 0);  // -1 if it has no such metric.
+  }
+}
+
 TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtUntilEachStayHasBeenCopied) {
   for (const auto& [dead, routers] : {std::pair(kRouters, kInB), {kInB, kRouters}, {kRouters, kInB}}) {
     abandon(dead, routers);
