@@ -12,6 +12,7 @@
 #include "io/platform.h"
 #include "rtp/stills.h"
 #include "setup/founding.h"
+#include "setup/own_note.h"
 #include "show/change.h"
 #include "show/difference.h"
 #include "show/show_file.h"
@@ -249,8 +250,9 @@ std::vector<std::string> nodes_with_new_own_settings(const Change& change,
                                                      const std::filesystem::path& file) {
   std::vector<std::string> names;
   for (const Id id : change.from->node_order) {
-    if (change.to->nodes.contains(id) &&
-        !values_that_differ(*change.to, {file, id, local_values(*change.from, file, id)}).empty())
+    LocalValues own = local_values(*change.from, file, id);
+    std::erase_if(own, [](const auto& setting) { return is_of_a_feed(setting.first); });
+    if (change.to->nodes.contains(id) && !values_that_differ(*change.to, {file, id, own}).empty())
       names.push_back(change.to->name_of(id));
   }
   return names;

@@ -108,8 +108,13 @@ OwnNote OwnFile::next_note(const Version& version, const Show& plain, Moment mom
       take_addresses(note, version, plain);
     }
   }
-  // Where the copy is silent, these stay where the node first had them.
   const LocalValues usual = local_values(plain, path_, node_);
+  const LocalValues in_use = note.settings();
+  for (const auto& [key, value] : differences(usual, last_usual_)) {
+    const std::string* const own = lookup(in_use, key);
+    if (is_of_a_feed(key) && own != nullptr && *own == last_usual_.at(key)) note.inherited[key] = value;
+  }
+  // Where the copy is silent, these stay where the node first had them.
   for (const char* key : {kSecretsSetting, kStoreSetting, kNmosStoreSetting}) {
     const std::string* const last = note_ ? lookup(note_->values, key) : nullptr;
     if (usual.contains(key))
@@ -170,6 +175,7 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   has_unused_edit_ = find_unused_edit();
   differing_ = differing(note);
   laid_over_ = values;
+  if (version.number > 0) last_usual_ = local_values(*plain, path_, node_);
   return show;
 }
 

@@ -20,6 +20,10 @@ LocalValues with_todays_keys(const LocalValues& old) {
 
 }  // namespace
 
+bool is_of_a_feed(std::string_view key) {
+  return key.starts_with("folder ") || key.starts_with("passphrase_file ") || key.starts_with("sdp ");
+}
+
 LocalValues OwnNote::settings() const {
   LocalValues all = inherited;
   all.insert(values.begin(), values.end());

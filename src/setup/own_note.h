@@ -23,7 +23,8 @@ struct OwnNote {
   /// that.
   LocalValues old_seen, old_used;
   LocalValues values;  ///< As the copy gave them when it was last taken.
-  /// What versions had put in their place, in format 5's time. Each stays until the copy's is edited.
+  /// What versions have put in their place: a feed's files, or anything in format 5's time. Each stays until
+  /// the copy's is edited.
   LocalValues inherited;
   EditedAddresses addresses;
   std::string own_text;    ///< That `own` is of.
@@ -33,6 +34,10 @@ struct OwnNote {
   LocalValues settings() const;
   bool operator==(const OwnNote&) const = default;
 };
+
+/// Whether that setting is a recording's folder, a passphrase or an SDP file. Such a one follows the
+/// versions, for as long as the machine has no other.
+bool is_of_a_feed(std::string_view key);
 
 /// The note in today's form, with the settings that the node had under it. `usual` are its version's.
 OwnNote migrated(OwnNote note, const LocalValues& usual);

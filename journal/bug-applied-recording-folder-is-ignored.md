@@ -1,0 +1,13 @@
+# `apply` could no longer move a recording
+
+**Found by** the case `hung_recording_disk_keeps_new_sidecars_from_starting`, when two fixes first ran together. Each had passed alone.
+
+**How it showed.** A file that moved a recording off a hung disk was applied, and the recorder started on the hung disk again.
+
+**Cause.** The fix that let a machine have its own recording folder made every folder the machine's own. A stale copy then outranked each version.
+
+**Fix.** A feed's files follow the versions while the machine uses what the last version said. One that differs is the machine's own, and stays. Stores, secrets and binds never follow.
+
+**Tests.** That case, which failed without the fix, and `own_recording_folder_is_ignored`.
+
+**Cost.** None.
