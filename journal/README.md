@@ -188,6 +188,10 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [applied-certificate-path](bug-applied-certificate-path.md) | An applied certificate path ended the desk. |
+| [applied-recording-folder-is-ignored](bug-applied-recording-folder-is-ignored.md) | `apply` could no longer move a recording. |
+| [desk-serves-plain-http](bug-desk-serves-plain-http.md) | A desk took tokens by plain HTTP on every address. |
+| [no-withdrawal-at-some-desks](bug-no-withdrawal-at-some-desks.md) | No token could be listed or withdrawn at some desks. |
 | [applied-secrets-path-stops-every-restart](bug-applied-secrets-path-stops-every-restart.md) | Applied secrets path stops every restart. |
 | [backup-does-not-start-at-other-addresses](bug-backup-does-not-start-at-other-addresses.md) | Backup does not start at other addresses. |
 | [cleared-preview-airs](bug-cleared-preview-airs.md) | A clear left a preview, and a take aired it. |

@@ -187,3 +187,19 @@ Each figure is the layer's, and then the process's.
 | 30 ms of jitter that reorders | passed | 0, 0 | 0.330, 0.348 | 0.530, 0.549 |
 
 So the layer is as hard on the nodes, and work that is added to them stays theirs. It flatters routers by 5% while packets are reordered, since they then pay the kernel for a batch and not for each packet.
+
+## For 5.0.0
+
+A reader who wrote none of them checked these, and objected to four.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ChangeStorms` | Operators press again if a storm left nothing acknowledged. | Too loose. Only seeds 2 and 18 may now need that, and seeds 26 and 34 were added. In 2, two routers wait for a cut-off desk. 18 was not traced. |
+| `Admitting.TheFewestOutputsGoThatWillDo` | It allowed nine cuts for two. | Not wrong. The product was mended, and the test put back. |
+| `MovesBetweenHubs.LeaveOldRouters*` | It stops the desks. | The case with desks was added again. |
+| `Folder.KeepsAMachinesOwnSettings*` | It no longer expects a version's `metrics`. | The check of the version's text was added again. |
+| `Standby.*JustAfterACut` | A rerun's answer may differ by 10 µs. | Accepted. |
+| Four tests of the state machine | Answers are kept for 65 s, and a clear clears. | Accepted. |
+| Tests of the log and of two histories | Desks and the catalogue's routers first lose what they now keep. | Accepted. |
+
+`NewFolder.FinishesItsFoundingBeforeItAppliesAnEdit` was changed after that reading. It relied on one router's restart applying an edit, which was a bug. It now stops all three, and expects the same.

@@ -178,8 +178,12 @@ TEST_F(NewFolder, ResumesItsFoundingWithTheSameFileAndThenTakesTheEdit) {
 TEST_F(NewFolder, FinishesItsFoundingBeforeItAppliesAnEdit) {
   start("london/r1");
   in_force = {node->identity().id, 1, request.value()};
-  node->take(in_force);
-  stop();
+  // A start applies an edit only after every router has stopped.
+  for (const std::string& router : kRouters) {
+    start(router);
+    node->take(in_force);
+    stop();
+  }
   edit(farther);
   start("london/r1");
   EXPECT_EQ(request, in_force.file);
