@@ -16,7 +16,8 @@ constexpr std::int64_t kPollsForAll = 2s / PageSync::kPollPeriod;
 
 }  // namespace
 
-std::vector<std::pair<Id, PageMessage>> PageSync::poll(MonoTime now, const std::vector<Id>& linked, std::size_t others) {
+std::vector<std::pair<Id, PageMessage>> PageSync::poll(MonoTime now, const std::vector<Id>& linked,
+                                                       std::size_t others) {
   ++polls_;
   started_ = started_.value_or(now);
   std::vector<std::pair<Id, PageMessage>> asks;

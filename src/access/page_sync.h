@@ -18,14 +18,15 @@ class PageSync {
   PageSync(PageFolder folder, std::uint64_t run) : folder_(std::move(folder)), run_(run) {}
 
   /// `linked` are the routers that answer, of the `others` that the show has. Returns what to send them.
-  std::vector<std::pair<Id, PageMessage>> poll(MonoTime now, const std::vector<Id>& linked, std::size_t others);
+  std::vector<std::pair<Id, PageMessage>> poll(MonoTime now, const std::vector<Id>& linked,
+                                               std::size_t others);
   /// Returns the reply.
   std::optional<PageMessage> on_message(MonoTime now, Id from, PageMessage message);
 
  private:
   struct Source {
     PageCursor cursor;
-    bool is_read = false;  ///< To its end, at some time.
+    bool is_read = false;            ///< To its end, at some time.
     std::optional<MonoTime> asked;   ///< When the reading that is under way began.
     std::optional<MonoTime> copied;  ///< All that it had then is here.
   };

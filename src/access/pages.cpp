@@ -76,7 +76,8 @@ void PageBook::merge(const PageBook& other) {
   for (const auto& [id, version] : other.replaced) replaced[id] = std::max(replaced[id], version);
   std::set<PageSave> both(saves.begin(), saves.end());
   both.insert(other.saves.begin(), other.saves.end());
-  std::erase_if(both, [&](const PageSave& save) { return has_replaced(*this, save) || has_replaced(other, save); });
+  std::erase_if(both,
+                [&](const PageSave& save) { return has_replaced(*this, save) || has_replaced(other, save); });
   saves.assign(both.rbegin(), both.rend());
   for (const auto& [author, version] : other.seen) seen[author] = std::max(seen[author], version);
 }
@@ -108,7 +109,8 @@ void PageBook::edit(const Pages& edits, std::uint64_t time, std::uint64_t author
     if (!page.cameras.empty() && !stays(name, page.cameras)) change.entries[name] = {page.version + 1, {}};
   }
   for (const auto& [name, cameras] : wanted) {
-    if (!cameras.empty() && !untouched.contains(name)) change.saves.push_back({version, name, cameras, author});
+    if (!cameras.empty() && !untouched.contains(name))
+      change.saves.push_back({version, name, cameras, author});
   }
   merge(change);
   seen[author] = version;

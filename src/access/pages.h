@@ -43,8 +43,9 @@ struct PageSave {
 /// A save stands until an edit that has seen it replaces it. So two saves of one page that were made apart,
 /// as on the two sides of a broken network, both stand, and the earlier is shown as "Goals (2)".
 ///
-/// Each edit has an **author**, a number that stands for a run of edits of which each has seen the one before.
-/// One version for each author so tells all the saves that a book has seen. If it lacks one, that was replaced.
+/// Each edit has an **author**, a number that stands for a run of edits of which each has seen the one
+/// before. One version for each author so tells all the saves that a book has seen. If it lacks one, that was
+/// replaced.
 struct PageBook {
   std::map<std::string, OlderPage> entries;  ///< Those of earlier releases. None is ever added.
   /// Format 1 had one version for all pages, and no record of deletions. So only the newest such book counts.

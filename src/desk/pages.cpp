@@ -90,7 +90,8 @@ void DeskPages::ask(MonoTime now, const std::string& operator_name, Round& round
   for (const Id router : routers) node_.send(now, router, Topic::kPages, offer);
 }
 
-void DeskPages::take_reading(MonoTime now, const std::string& operator_name, Queue& queue, const std::vector<Id>& unheard) {
+void DeskPages::take_reading(MonoTime now, const std::string& operator_name, Queue& queue,
+                             const std::vector<Id>& unheard) {
   const Round& round = queue.round;
   const PageEdits& edits = queue.jobs.front().edits;
   PageBook book;
@@ -104,15 +105,18 @@ void DeskPages::take_reading(MonoTime now, const std::string& operator_name, Que
     Author& author = authors_[operator_name];
     const std::uint64_t* last = lookup(book.seen, author.id);
     if (last == nullptr || *last != author.version) author.id = node_.host().random() | 1;
-    book.edit(edits.pages, timebase.locked ? timebase.show(round.began).time_since_epoch() / 1us : 0, author.id);
-  if (book.pages().size() > most) return finish(now, queue, Failure::kTooManyPages, {});
+    book.edit(edits.pages, timebase.locked ? timebase.show(round.began).time_since_epoch() / 1us : 0,
+              author.id);
+    if (book.pages().size() > most) return finish(now, queue, Failure::kTooManyPages, {});
     author.version = book.seen.at(author.id);
   }
 
-  // A router that has started since a silent one was last copied may have lost an edit that only those two had.
-  const bool may_be_old = unheard.size() >= kDisksNeeded || std::ranges::any_of(unheard, [&](Id router) {
-    return !round.copied.contains(router) || round.copied.at(router) < round.last_start;
-  });
+  // A router that has started since a silent one was last copied may have lost an edit that only those two
+  // had.
+  const bool may_be_old =
+      unheard.size() >= kDisksNeeded || std::ranges::any_of(unheard, [&](Id router) {
+        return !round.copied.contains(router) || round.copied.at(router) < round.last_start;
+      });
   if (std::ranges::all_of(round.answers, [&](const auto& answer) { return answer.second == book; }))
     return finish(now, queue, Failure::kNone, {book, may_be_old});
   if (edits.pages.empty()) return begin_round(now, queue, {Step::kWrite, book, may_be_old});

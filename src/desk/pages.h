@@ -67,12 +67,13 @@ class DeskPages {
   void begin_round(MonoTime now, Queue& queue, Round round);
   void advance(MonoTime now, const std::string& operator_name, Queue& queue);
   void ask(MonoTime now, const std::string& operator_name, Round& round, const std::vector<Id>& routers);
-  void take_reading(MonoTime now, const std::string& operator_name, Queue& queue, const std::vector<Id>& unheard);
+  void take_reading(MonoTime now, const std::string& operator_name, Queue& queue,
+                    const std::vector<Id>& unheard);
   void take_verdict(MonoTime now, Queue& queue, const PageBook& judges);
   void finish(MonoTime now, Queue& queue, Failure failure, const Reading& reading);
 
   Node& node_;
-  std::map<std::string, Queue> queues_;  ///< By operator.
+  std::map<std::string, Queue> queues_;    ///< By operator.
   std::map<std::string, Author> authors_;  ///< By operator.
   MonoTime next_look_;
 };

@@ -100,7 +100,8 @@ class PagesOfAnOperator : public testing::Test {
   void serve(const std::string& router) {
     for (const Message& message : std::exchange(rig_.node(router).inbox, {})) {
       if (message.topic != Topic::kPages || !up_.contains(router)) continue;
-      const auto reply = routers_.at(router).on_message(now(), message.from, *decode<PageMessage>(message.body));
+      const auto reply =
+          routers_.at(router).on_message(now(), message.from, *decode<PageMessage>(message.body));
       if (!reply) continue;
       DeskPages& desk = desks_.at(rig_.show->name_of(message.from));
       EXPECT_TRUE(desk.on_message(rig_.machine(rig_.show->name_of(message.from)).now(),
@@ -114,8 +115,8 @@ class PagesOfAnOperator : public testing::Test {
       if (other != router) linked.push_back(id_of(other));
     }
     for (const auto& [other, ask] : routers_.at(router).poll(now(), linked, all_routers().size() - 1))
-      routers_.at(router).on_message(now(), other,
-                                     *routers_.at(rig_.show->name_of(other)).on_message(now(), id_of(router), ask));
+      routers_.at(router).on_message(
+          now(), other, *routers_.at(rig_.show->name_of(other)).on_message(now(), id_of(router), ask));
   }
 
   Scratch scratch_;
@@ -392,7 +393,8 @@ TEST(PageBook, InAnyOrderOfEditsAndCopiesASaveGoesOnlyByAnEditThatSawIt) {
       if (const auto old = expected.extract(name)) seen_and_replaced.insert(old.mapped().front());
       const bool deletes = dice() % 4 == 0;
       if (!deletes) expected[name] = {*made.insert(Id{step}).first};
-      book.edit({{name, deletes ? std::vector<Id>() : expected[name]}}, dice() % 50, 1 + (&book - books.data()));
+      book.edit({{name, deletes ? std::vector<Id>() : expected[name]}}, dice() % 50,
+                1 + (&book - books.data()));
       ASSERT_EQ(book.pages(), expected) << seed;
     }
     for (int turn = 0; turn < 5; ++turn) books.at((turn + 1) % 3).merge(books.at(turn % 3));

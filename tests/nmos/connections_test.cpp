@@ -305,8 +305,11 @@ TEST_F(NmosSender, AScheduledActivationOutlastsARestartAndSoDoesItsCancel) {
 }
 
 TEST_F(NmosSender, ActivationsThatWereMissedAreMadeInTheOrderOfTheirTimes) {
-  ASSERT_EQ(node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "9:0")).status, 202);
-  ASSERT_EQ(node_.patch("world/out1/data", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0")).status, 202);
+  ASSERT_EQ(node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "9:0")).status,
+            202);
+  ASSERT_EQ(
+      node_.patch("world/out1/data", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "8:0")).status,
+      202);
   PlantNode restarted("h/receiver");
   restarted.bay.restore(node_.disk);
   restarted.bay.poll(node_.now + 1h);

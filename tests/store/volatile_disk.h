@@ -45,7 +45,7 @@ class VolatileDisk {
   void sync(int descriptor);
 
   std::atomic<int> error_of_folders = 0;  ///< Unless it is 0, the sync of any folder fails with it.
-  std::atomic<int> syncs_left = -1;  ///< Unless it is negative, every sync after that many fails.
+  std::atomic<int> syncs_left = -1;       ///< Unless it is negative, every sync after that many fails.
 
  private:
   using Inode = ino_t;
