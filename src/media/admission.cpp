@@ -32,9 +32,11 @@ constexpr Duration kStep = 500ms;
 constexpr Duration kSlowStep = 2s;
 /// An overload this soon after a step is that step's doing.
 constexpr Duration kRelapse = 3s;
-/// No flow on air waits longer for a try, which may cost every output a few repeats.
+/// The waits of a flow on air for a try, which may cost every output a few repeats.
 constexpr Duration kLongestAirPatience = 8s;
 constexpr Duration kAirPatienceWhenFull = 16s;
+/// Processor time is doubted after this long, since not all of it need come of the flows.
+constexpr Duration kProofLasts = 2min;
 /// Once a try has failed, so many of the next are slow steps.
 constexpr std::size_t kCarefulTries = 2;
 constexpr Duration kLongestPatience = 64s;
@@ -165,7 +167,14 @@ void Admission::on_calm(MonoTime now, const Scene& scene) {
 
   const bool is_behind = measured_.share_of(&WorkerLoad::time_behind, now, scene) > kMostBehind;
   if (limits_air()) {
-    is_full_ = is_behind || (busy > kHalfBusy && busy * load_before(limit_with(1)) > kMostBusy * load_sent());
+    const auto has_no_room = [&](double share) {
+      return share > kHalfBusy && share * load_before(limit_with(1)) > kMostBusy * load_sent();
+    };
+    is_full_ = is_behind || has_no_room(busy);
+    // A wait may end unseen, but processor time proves afresh that the cut is needed.
+    if (has_no_room(measured_.share_of(&WorkerLoad::cpu_time, now, scene)) &&
+        now - last_overloaded_ < kProofLasts)
+      air_was_cut_ = now;
   } else if (!is_behind || now - std::max(last_overloaded_, last_raised_) >= kPatiencesToDoubt * patience_) {
     take_back_idle(now, busy);
   }

@@ -40,6 +40,17 @@ bool lacks_little(const Assembly& assembly) {
 
 bool is_too_slow(const Need& need) { return need.usual_arrival > need.frames.delay; }
 
+/// Whether packets of this frame, or of the last that has begun, are coming from the venue after their time.
+bool is_venue_behind(Merger& merger, Rate rate, ShowTime now, const Need& need, FrameNumber frame) {
+  for (const FrameNumber oldest = rate.frame_at(now - need.frames.delay); frame >= oldest; --frame) {
+    const FrameSlot* slot = merger.find(need.frames.flow, frame);
+    if (slot == nullptr) continue;
+    const ShowTime last = std::ranges::max(slot->reached_by);
+    return last > rate.capture(frame) + need.usual_arrival && now - last < 2 * rate.period();
+  }
+  return false;
+}
+
 bool is_same_need(const Need& one, const Need& other) {
   return one.frames == other.frames && one.output == other.output && one.placed_as == other.placed_as;
 }
@@ -245,6 +256,10 @@ FrameRepair::Look FrameRepair::repair(ShowTime now, Watch& watch, Trigger& trigg
   // Until its slices are named it cannot say what it has, and each neighbour would send all that it holds.
   if (const ShowTime quiet = progress.last_slice + period_ / 3; slot == nullptr && now < quiet)
     return {quiet};
+  // What the venue has yet to send, no neighbour has. Asking would load a hub that may share its cores.
+  if (now + 2 * period_ < timeline.standby_fetches() && !is_overtaken(need, frame) &&
+      is_venue_behind(merger_, rate_, now, need, frame))
+    return {now + period_ / 2, now + period_};
   return {ask(now, need, merger_.nack(flow, frame), progress)};
 }
 

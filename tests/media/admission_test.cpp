@@ -72,15 +72,10 @@ TEST_F(Admitting, PreviewsGoBeforeAnyOutput) {
 }
 
 TEST_F(Admitting, TheFewestOutputsGoThatWillDo) {
-  run_for(15s, 6.8);
+  run_for(2min, 6.8);
+  EXPECT_EQ(fewest, 6);
   EXPECT_EQ(sent(), 6);
   EXPECT_EQ(cuts, 2);
-  // The seventh is tried every 16 s, at no cost to the six.
-  const Duration lost = air_lost;
-  run_for(105s, 6.8);
-  EXPECT_EQ(fewest, 6);
-  EXPECT_LE(cuts, 2 + 7);
-  EXPECT_EQ(air_lost, lost);
 }
 
 TEST_F(Admitting, OutputsComeBackSoonToAWorkerThatOnlyWaitedForACore) {
