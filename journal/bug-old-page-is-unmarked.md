@@ -6,6 +6,9 @@
 
 **Cause.** One silent router was taken to be harmless.
 
-**Fix.** Routers say how long they have run, and when they last copied each other. A reading is marked if any has started since the silent one was last copied. So a restart beside a dead router marks readings until that one returns or leaves the show.
+**A fix that was undone.** Routers said how long they had run, and when they last copied each other. A reading was marked if any had started since the silent one was last copied.
+So any restart beside a dead router marked every reading, and `PagesOfAnOperator.AreMarkedAsPerhapsOldByAHub*` failed.
 
-**Test.** `PagesOfAnOperator.AreMarkedAsPerhapsOldIfOne*`.
+**Left to try.** Go by the age of each router's disk, and not of its process.
+
+**Test.** `PagesOfAnOperator.KnownBug*`, which is expected to fail.

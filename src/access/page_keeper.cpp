@@ -21,10 +21,8 @@ PageKeeper::PageKeeper(Node& node)
 void PageKeeper::on_message(const Message& message) {
   auto body = decode<PageMessage>(message.body);
   if (!body) return;
-  node_.post([this, from = message.from, body = *std::move(body)](MonoTime now) {
-    enqueue([=, this] {
-      if (auto reply = sync_.on_message(now, from, body)) send(from, *reply);
-    });
+  enqueue([this, from = message.from, body = *std::move(body)] {
+    if (auto reply = sync_.on_message(from, body)) send(from, *reply);
   });
 }
 
@@ -40,8 +38,8 @@ void PageKeeper::poll(MonoTime now) {
     ++others;
     if (node_.link(now, id).up) linked.push_back(id);
   }
-  enqueue([this, now, linked, others] {
-    for (const auto& [router, ask] : sync_.poll(now, linked, others)) send(router, ask);
+  enqueue([this, linked, others] {
+    for (const auto& [router, ask] : sync_.poll(linked, others)) send(router, ask);
   });
 }
 

@@ -16,26 +16,23 @@ constexpr std::int64_t kPollsForAll = 2s / PageSync::kPollPeriod;
 
 }  // namespace
 
-std::vector<std::pair<Id, PageMessage>> PageSync::poll(MonoTime now, const std::vector<Id>& linked,
-                                                       std::size_t others) {
+std::vector<std::pair<Id, PageMessage>> PageSync::poll(const std::vector<Id>& linked, std::size_t others) {
   ++polls_;
-  started_ = started_.value_or(now);
   std::vector<std::pair<Id, PageMessage>> asks;
   std::size_t read = 0;
   bool is_copying = false;
   for (const Id router : linked) {
-    Source& source = sources_[router];
+    const auto known = sources_.find(router);
+    const Source source = known == sources_.end() ? Source{} : known->second;
     read += source.is_read ? 1 : 0;
-    is_copying = is_copying || (source.cursor != PageCursor{} && !source.is_read);
-    if (source.is_read && polls_ % kPollsBetweenAsks != 0) continue;
-    asks.emplace_back(router, source.cursor);
-    source.asked = source.asked.value_or(now);
+    is_copying = is_copying || (known != sources_.end() && !source.is_read);
+    if (!source.is_read || polls_ % kPollsBetweenAsks == 0) asks.emplace_back(router, source.cursor);
   }
   if (read == others || (read > 0 && !is_copying && polls_ >= kPollsForAll)) has_caught_up_ = true;
   return asks;
 }
 
-std::optional<PageMessage> PageSync::on_message(MonoTime now, Id from, PageMessage message) {
+std::optional<PageMessage> PageSync::on_message(Id from, PageMessage message) {
   if (const auto* cursor = std::get_if<PageCursor>(&message)) return copies_after(*cursor);
   if (const auto* copies = std::get_if<PageCopies>(&message)) return take(from, *copies);
   if (!has_caught_up_) return std::nullopt;
@@ -43,10 +40,6 @@ std::optional<PageMessage> PageSync::on_message(MonoTime now, Id from, PageMessa
   const std::string file = PageFolder::file_of(exchange.operator_name);
   const bool is_overtaken = exchange.only_onto && *exchange.only_onto != folder_.read(file).digest();
   exchange.book = keep(file, is_overtaken ? PageBook{} : exchange.book);
-  exchange.running_for = now - started_.value_or(now);
-  for (const auto& [router, source] : sources_) {
-    if (source.copied) exchange.copied_ago[router] = now - *source.copied;
-  }
   return message;
 }
 
@@ -97,11 +90,9 @@ std::optional<PageMessage> PageSync::take(Id from, const PageCopies& copies) {
   for (const auto& [file, book] : copies.books) {
     if (PageFolder::is_file(file)) keep(file, book);
   }
-  source.cursor = copies.next;
-  if (!copies.is_last) return source.cursor;
-  source.is_read = true;
-  if (source.asked) source.copied = std::exchange(source.asked, std::nullopt);
-  return std::nullopt;
+  source = {copies.next, source.is_read || copies.is_last};
+  if (copies.is_last) return std::nullopt;
+  return source.cursor;
 }
 
 }  // namespace framelock

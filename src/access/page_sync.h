@@ -18,17 +18,14 @@ class PageSync {
   PageSync(PageFolder folder, std::uint64_t run) : folder_(std::move(folder)), run_(run) {}
 
   /// `linked` are the routers that answer, of the `others` that the show has. Returns what to send them.
-  std::vector<std::pair<Id, PageMessage>> poll(MonoTime now, const std::vector<Id>& linked,
-                                               std::size_t others);
+  std::vector<std::pair<Id, PageMessage>> poll(const std::vector<Id>& linked, std::size_t others);
   /// Returns the reply.
-  std::optional<PageMessage> on_message(MonoTime now, Id from, PageMessage message);
+  std::optional<PageMessage> on_message(Id from, PageMessage message);
 
  private:
   struct Source {
     PageCursor cursor;
-    bool is_read = false;            ///< To its end, at some time.
-    std::optional<MonoTime> asked;   ///< When the reading that is under way began.
-    std::optional<MonoTime> copied;  ///< All that it had then is here.
+    bool is_read = false;  ///< To its end, at some time.
   };
 
   PageBook keep(const std::string& file, const PageBook& offered);
@@ -38,7 +35,6 @@ class PageSync {
 
   PageFolder folder_;
   std::uint64_t run_;
-  std::optional<MonoTime> started_;
   std::int64_t polls_ = 0;
   bool is_listed_ = false;
   bool is_synced_ = false;
@@ -46,9 +42,9 @@ class PageSync {
   std::uint64_t revision_ = 0;
   std::map<std::uint64_t, std::string> changes_;    ///< Each file, at the revision of its last change.
   std::map<std::string, std::uint64_t> revisions_;  ///< The same, by file.
+  std::map<Id, Source> sources_;                    ///< Those that have answered.
   /// By file, the digest of its last sound save. A write that fails may leave another book to be read.
   std::map<std::string, std::uint64_t> on_disk_;
-  std::map<Id, Source> sources_;
 };
 
 }  // namespace framelock

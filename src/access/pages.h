@@ -7,7 +7,6 @@
 #include <variant>
 #include <vector>
 
-#include "time/time.h"
 #include "wire/id.h"
 
 namespace framelock {
@@ -82,10 +81,6 @@ struct PageExchange {
   PageBook book;
   /// The router takes the offer only if this is the digest of its own book.
   std::optional<std::uint64_t> only_onto;
-  /// In an answer: what the router confirmed longer ago than this, its disk may have lost.
-  Duration running_for{};
-  /// In an answer: by router, how long ago it last copied all of that one's books.
-  std::map<Id, Duration> copied_ago;
 };
 
 /// A router asks another for the books that changed after that revision of that run's folder.

@@ -31,14 +31,7 @@ bool DeskPages::on_message(MonoTime now, const Message& message) {
   if (answer == nullptr) return false;
   Queue* queue = lookup(queues_, answer->operator_name);
   if (queue == nullptr || queue->round.number != answer->number) return true;
-  Round& round = queue->round;
-  round.answers[message.from] = std::move(answer->book);
-  // The answer was made at some time in this round. Each takes the end that is the worse for it.
-  round.last_start = std::max(round.last_start, now - answer->running_for);
-  for (const auto& [router, ago] : answer->copied_ago) {
-    MonoTime& copied = round.copied.try_emplace(router, MonoTime::min()).first->second;
-    copied = std::max(copied, round.began - ago);
-  }
+  queue->round.answers[message.from] = std::move(answer->book);
   next_look_ = now;
   return true;
 }
@@ -68,10 +61,10 @@ void DeskPages::advance(MonoTime now, const std::string& operator_name, Queue& q
     return begin_round(now, queue, {Step::kWrite, round.offered, round.may_be_old});
   }
   std::vector<Id> awaited;
-  std::vector<Id> unheard;
+  std::size_t unheard = 0;
   for (const auto& [id, node] : node_.show().nodes) {
     if (node.role != Role::kRouter || round.answers.contains(id)) continue;
-    unheard.push_back(id);
+    ++unheard;
     if (node_.link(now, id).up) awaited.push_back(id);
   }
   if (round.answers.size() < kDisksNeeded || (!awaited.empty() && is_patient)) {
@@ -91,7 +84,7 @@ void DeskPages::ask(MonoTime now, const std::string& operator_name, Round& round
 }
 
 void DeskPages::take_reading(MonoTime now, const std::string& operator_name, Queue& queue,
-                             const std::vector<Id>& unheard) {
+                             std::size_t unheard) {
   const Round& round = queue.round;
   const PageEdits& edits = queue.jobs.front().edits;
   PageBook book;
@@ -111,12 +104,7 @@ void DeskPages::take_reading(MonoTime now, const std::string& operator_name, Que
     author.version = book.seen.at(author.id);
   }
 
-  // A router that has started since a silent one was last copied may have lost an edit that only those two
-  // had.
-  const bool may_be_old =
-      unheard.size() >= kDisksNeeded || std::ranges::any_of(unheard, [&](Id router) {
-        return !round.copied.contains(router) || round.copied.at(router) < round.last_start;
-      });
+  const bool may_be_old = unheard >= kDisksNeeded;
   if (std::ranges::all_of(round.answers, [&](const auto& answer) { return answer.second == book; }))
     return finish(now, queue, Failure::kNone, {book, may_be_old});
   if (edits.pages.empty()) return begin_round(now, queue, {Step::kWrite, book, may_be_old});

@@ -18,7 +18,7 @@ class DeskPages {
   enum class Failure : std::uint8_t { kNone, kTooManyPages, kChanged, kBusy, kNoRouters };
   struct Reading {
     PageBook book;  ///< Two disks now hold it.
-    /// A confirmed edit may now be held only by routers that have not answered.
+    /// So many routers have not answered that an edit may have been confirmed by those alone.
     bool may_be_old = false;
   };
   using Done = std::function<void(Failure, const Reading&)>;
@@ -49,8 +49,6 @@ class DeskPages {
     std::map<Id, PageBook> answers;
     MonoTime began;
     MonoTime next_ask;
-    MonoTime last_start = MonoTime::min();  ///< Of any router that has answered.
-    std::map<Id, MonoTime> copied;          ///< By router, when one that has answered last copied it.
   };
   /// An operator's jobs take turns, so that no edit undoes another. The round is for the first.
   struct Queue {
@@ -67,8 +65,7 @@ class DeskPages {
   void begin_round(MonoTime now, Queue& queue, Round round);
   void advance(MonoTime now, const std::string& operator_name, Queue& queue);
   void ask(MonoTime now, const std::string& operator_name, Round& round, const std::vector<Id>& routers);
-  void take_reading(MonoTime now, const std::string& operator_name, Queue& queue,
-                    const std::vector<Id>& unheard);
+  void take_reading(MonoTime now, const std::string& operator_name, Queue& queue, std::size_t unheard);
   void take_verdict(MonoTime now, Queue& queue, const PageBook& judges);
   void finish(MonoTime now, Queue& queue, Failure failure, const Reading& reading);
 

@@ -114,8 +114,8 @@ TEST(PowerCut, APageWhoseSaveAndUndoBothFailedIsOnTheDiskOnceARetryIsConfirmed) 
     PageSync router(PageFolder(disk.path() / "pages"), 1);
     PageBook book;
     const auto offer = [&] {
-      router.poll({}, {}, 0);
-      return router.on_message({}, Id{}, PageExchange{1, "anna", book}).has_value();
+      router.poll({}, 0);
+      return router.on_message(Id{}, PageExchange{1, "anna", book}).has_value();
     };
     book.edit({{"Goals", {Id{1}}}}, 0, 1);
     ASSERT_TRUE(offer());
