@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 
+#include <boost/range/adaptor/reversed.hpp>
 #include <fstream>
 
 #include "io/record_folder.h"
@@ -134,11 +135,11 @@ ShowPtr show_run_here(const fs::path& show_file) {
   const ShowPtr plain = read_show(*version, {show_file});
   Show show = *plain;
   const std::vector<Home> homes = Home::all_for(show_file);
-  for (auto home = homes.rbegin(); home != homes.rend(); ++home) {
-    const auto note = decoded<OwnNote>(RecordFolder::read(home->folder(), kOwnNoteRecord));
-    if (!note || home->show() != show.id) continue;
-    const LocalValues usual = local_values(*plain, show_file, home->node());
-    lay_over(show, {show_file, home->node(), migrated(*note, usual).settings()});
+  for (const Home& home : boost::adaptors::reverse(homes)) {
+    const auto note = decoded<OwnNote>(RecordFolder::read(home.folder(), kOwnNoteRecord));
+    if (!note || home.show() != show.id) continue;
+    const LocalValues usual = local_values(*plain, show_file, home.node());
+    lay_over(show, {show_file, home.node(), migrated(*note, usual).settings()});
   }
   return std::make_shared<const Show>(std::move(show));
 }

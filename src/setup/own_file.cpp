@@ -21,7 +21,7 @@ Digest written_digest(const ShowFile& file) {
 }
 
 std::uint64_t digest_without_addresses(Show show) {
-  for (auto& [id, node] : show.nodes) node.paths.clear();
+  for (auto& node : show.nodes) node.second.paths.clear();
   return digest_of(show);
 }
 
@@ -124,7 +124,7 @@ OwnNote OwnFile::next_note(const Version& version, const Show& plain, Moment mom
 }
 
 ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
-  const ShowPtr plain = read_show(version, {path_});
+  ShowPtr plain = read_show(version, {path_});
   show_id_ = version.show;
   matches_ = show_ && digest_of(*show_) == digest_of(*plain);
   if (note_)
