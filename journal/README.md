@@ -188,6 +188,11 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [fetches-from-a-late-gateway](bug-fetches-from-a-late-gateway.md) | Routers kept fetching frames that a late gateway had not sent. |
+| [refreshed-copy-passes-for-an-edit](bug-refreshed-copy-passes-for-an-edit.md) | A copy that was only refreshed passed for an edit. |
+| [reset-with-fewer-routers](bug-reset-with-fewer-routers.md) | `reset` failed if the next show had fewer routers. |
+| [restart-with-new-stores](bug-restart-with-new-stores.md) | `apply --restart` with new `stores` still emptied every router. |
+| [upgrade-changes-own-settings](bug-upgrade-changes-own-settings.md) | The upgrade changed a machine's binds, addresses and listeners. |
 | [applied-certificate-path](bug-applied-certificate-path.md) | An applied certificate path ended the desk. |
 | [applied-recording-folder-is-ignored](bug-applied-recording-folder-is-ignored.md) | `apply` could no longer move a recording. |
 | [desk-serves-plain-http](bug-desk-serves-plain-http.md) | A desk took tokens by plain HTTP on every address. |

@@ -11,3 +11,6 @@
 **Tests.** That case, which failed without the fix, and `own_recording_folder_is_ignored`.
 
 **Cost.** None.
+
+**Wrong guess.** That the last version, kept in memory, could tell whether a folder followed. The test of that fix brought old folders and passphrases back by `join`, by the upgrade, by a refreshed copy, and by removing and adding a recorder.
+The node's note now says which follow, until the copy's own is edited. The case is `old_recording_folder_comes_back`.

@@ -27,3 +27,5 @@ The simulator's slow threads now wait, and four of its older tests fail on the o
 it failed twice on one or two late answers to takes. b50d400b passed its one run on two cores.
 
 **The wrong guess** was that a try which is too much shows within half a second. One that is only just too much takes seconds, and by then the next had been added.
+
+**Not traced.** On two busy cores the drill `overload` failed its check 5 in two runs of two, where the earlier program passed its one run.

@@ -94,7 +94,9 @@ void reset(const ResetOptions& options) {
   std::vector<const NodeConfig*> routers;
   for (const std::string& name : options.names) routers.push_back(&find_node(*show, name, Role::kRouter));
   for (const auto& [id, node] : show->nodes) {
-    if (options.names.empty() && node.role == Role::kRouter) routers.push_back(&node);
+    // One that only the last show had has no bundle of this one.
+    if (options.names.empty() && node.role == Role::kRouter && fs::exists(find_bundle(*show, node)))
+      routers.push_back(&node);
   }
   int count = 0;
   for (const NodeConfig* router : routers) {

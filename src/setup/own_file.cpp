@@ -20,6 +20,13 @@ Digest written_digest(const ShowFile& file) {
   return digest_of(ShowFile{.text = file.text, .hosts = file.hosts});
 }
 
+bool moves_several_stores(const Show& before, const Show& after) {
+  return std::ranges::count_if(after.nodes, [&](const auto& node) {
+           const NodeConfig* const was = lookup(before.nodes, node.first);
+           return node.second.role == Role::kRouter && was != nullptr && was->store != node.second.store;
+         }) > 1;
+}
+
 std::uint64_t digest_without_addresses(Show show) {
   for (auto& node : show.nodes) node.second.paths.clear();
   return digest_of(show);
@@ -68,7 +75,15 @@ ShowPtr OwnFile::read_earlier(const std::string& text) const try {
 }
 
 void OwnFile::take_values(OwnNote& note, const Show& plain, Moment moment) const {
-  const LocalValues edits = differences(values_, note.values);
+  // A copy that has only caught up with the last version has not been edited.
+  for (const auto& [key, value] : last_plain_ ? local_values(*last_plain_, path_, node_) : LocalValues()) {
+    const std::string* const own = lookup(values_, key);
+    if (is_of_a_feed(key) && own != nullptr && *own == value) note.values[key] = note.inherited[key] = value;
+  }
+  LocalValues edits = differences(values_, note.values);
+  // A note of format 5's time has a block of binds path by path.
+  if (!differences(local_values(*show_, path_, node_), note.values).contains(kBindSetting))
+    edits.erase(kBindSetting);
   if (moment == Moment::kNewVersion && !values_that_differ(plain, {path_, node_, edits}).empty()) return;
   for (const auto& [key, value] : edits) note.inherited.erase(key);
   // A copy that has lost the node says nothing of it.
@@ -106,13 +121,15 @@ OwnNote OwnFile::next_note(const Version& version, const Show& plain, Moment mom
       note.taken_text = file_.text;
     } else if (moment != Moment::kNewVersion && moment != Moment::kReload) {
       take_addresses(note, version, plain);
+    } else if (last_plain_ && digest_of(*show_) == digest_of(*last_plain_)) {
+      note.taken_text = file_.text;
     }
   }
   const LocalValues usual = local_values(plain, path_, node_);
-  const LocalValues in_use = note.settings();
-  for (const auto& [key, value] : differences(usual, last_usual_)) {
-    const std::string* const own = lookup(in_use, key);
-    if (is_of_a_feed(key) && own != nullptr && *own == last_usual_.at(key)) note.inherited[key] = value;
+  for (const auto& [key, value] : usual) {
+    const std::string* const own = lookup(note.values, key);
+    if (is_of_a_feed(key) && (note.inherited.contains(key) || (own != nullptr && *own == value)))
+      note.inherited[key] = value;
   }
   // Where the copy is silent, these stay where the node first had them.
   for (const char* key : {kSecretsSetting, kStoreSetting, kNmosStoreSetting}) {
@@ -127,8 +144,10 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   ShowPtr plain = read_show(version, {path_});
   show_id_ = version.show;
   matches_ = show_ && digest_of(*show_) == digest_of(*plain);
-  if (note_)
+  if (note_) {
+    keep_old_addresses(*note_, *plain);
     note_ = migrated(*note_, version.number > 0 ? local_values(*plain, path_, node_) : LocalValues());
+  }
   has_unused_edit_ = find_unused_edit();
 
   // A setting that is as the version's is left to that, so that it follows its host name.
@@ -159,10 +178,12 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
     const bool is_reload = moment == Moment::kReload || moment == Moment::kReloadWhileCutOff;
     if (const auto cause = is_reload ? why_restart(*before, was, *show) : std::nullopt)
       throw InputError(*cause);
-    // A version that restarts nodes may be moving every router's store at once.
-    const bool lacks_consent = moment == Moment::kStartAfterCrash ||
-                               (moment == Moment::kNewVersion &&
-                                (version.file.approval.is_off_air || differing_.contains(kStoreSetting)));
+    // One router may start on an empty store, and catch up. Several at once would lose the schedule.
+    const bool lacks_consent =
+        moment == Moment::kStartAfterCrash ||
+        (moment == Moment::kNewVersion &&
+         (version.file.approval.is_off_air || (last_plain_ && moves_several_stores(*last_plain_, *plain)) ||
+          differing_.contains(kStoreSetting)));
     if (lacks_consent && has_schedules(was.store) && !has_schedules(show->nodes.at(node_).store)) {
       matches_ = false;
       has_unused_edit_ = true;
@@ -175,7 +196,7 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   has_unused_edit_ = find_unused_edit();
   differing_ = differing(note);
   laid_over_ = values;
-  if (version.number > 0) last_usual_ = local_values(*plain, path_, node_);
+  if (version.number > 0) last_plain_ = plain;
   return show;
 }
 

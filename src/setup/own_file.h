@@ -68,8 +68,8 @@ class OwnFile {
   ShowId show_id_{};
   HostTable hosts_;
   LocalValues differing_;
-  LocalValues last_usual_;  ///< Of the version that was last laid over. Empty before there is one.
-  LocalValues laid_over_;   ///< Those, and the edited addresses.
+  ShowPtr last_plain_;     ///< The version that was last laid over. Null before there is one.
+  LocalValues laid_over_;  ///< Those, and the edited addresses.
   Digest digest_{};
   std::string error_;
   bool matches_ = false;

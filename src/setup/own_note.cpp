@@ -1,5 +1,7 @@
 #include "setup/own_note.h"
 
+#include <fmt/core.h>
+
 namespace framelock {
 namespace {
 
@@ -11,7 +13,7 @@ LocalValues with_todays_keys(const LocalValues& old) {
       const std::string* const text = lookup(old, "address" + key.substr(key.find(' ')));
       const Address address = Address::parse(text != nullptr ? *text : "").value_or(Address{});
       values[kBindSetting] += bind_word({address, Address::parse(value).value_or(address)}) + " ";
-    } else if (!key.starts_with("address ")) {
+    } else if (!key.starts_with("address ") && (key != "swp08" || !value.empty())) {
       values[key] = value;
     }
   }
@@ -30,10 +32,25 @@ LocalValues OwnNote::settings() const {
   return all;
 }
 
+void keep_old_addresses(OwnNote& note, const Show& version) {
+  if (note.old_used.empty()) return;
+  for (const auto& [id, node] : version.nodes) {
+    for (std::size_t path = 0; path < node.paths.size(); ++path) {
+      const std::string key = address_setting(id, path);
+      if (const auto* edited =
+              lookup(note.old_used, fmt::format("{}/{} {}", key, node.paths.size(), node.workers)))
+        note.addresses[key] = {node.paths[path].address.to_string(), *edited};
+    }
+  }
+}
+
 OwnNote migrated(OwnNote note, const LocalValues& usual) {
   if (note.old_seen.empty()) return note;
   note.values = with_todays_keys(std::exchange(note.old_seen, {}));
   note.inherited = differences(usual, note.values);
+  for (const auto& [key, value] : usual) {
+    if (is_of_a_feed(key)) note.inherited[key] = value;
+  }
   for (const auto& [key, value] : with_todays_keys(std::exchange(note.old_used, {})))
     note.inherited.erase(key);
   return note;

@@ -1,13 +1,9 @@
 """NMOS refuses an SDP file whose rate is "not the camera's". A `half_rate` camera in a show of 50 sends 25. Its own file gets 400,
 and the input advertises 50, so a control system cannot connect it. With --control the camera and its file have the full rate.
 """
-import os
-import sys
-
 from feeds_rig import CONTROL, Show
 from rig import CAMERA, HOST, at, camera_keys, expect, finish, output_keys
 from twins_rig import HUB, hub_keys, venue_keys, whole_text
-sys.path += [os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "control"), "/work/shared/finds/control"]
 from control_rig import NMOS, Nmos, request
 
 FPS = 50 if CONTROL else 25
