@@ -188,6 +188,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [tap-on-a-replaced-button](bug-tap-on-a-replaced-button.md) | A test of the console tapped a button that had just been replaced. |
 | [fetches-from-a-late-gateway](bug-fetches-from-a-late-gateway.md) | Routers kept fetching frames that a late gateway had not sent. |
 | [refreshed-copy-passes-for-an-edit](bug-refreshed-copy-passes-for-an-edit.md) | A copy that was only refreshed passed for an edit. |
 | [reset-with-fewer-routers](bug-reset-with-fewer-routers.md) | `reset` failed if the next show had fewer routers. |
