@@ -189,6 +189,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [shuffle-test-lost-its-place](bug-shuffle-test-lost-its-place.md) | The test of shuffles lost its place after one missing frame. |
 | [tap-on-a-replaced-button](bug-tap-on-a-replaced-button.md) | A test of the console tapped a button that had just been replaced. |
 | [fetches-from-a-late-gateway](bug-fetches-from-a-late-gateway.md) | Routers kept fetching frames that a late gateway had not sent. |
 | [refreshed-copy-passes-for-an-edit](bug-refreshed-copy-passes-for-an-edit.md) | A copy that was only refreshed passed for an edit. |

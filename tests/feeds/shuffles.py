@@ -26,12 +26,23 @@ def first_channel(samples: bytes) -> list[bytes]:
     return [samples[start:start + 3] for start in range(0, len(samples), 9)]
 
 
+def sound_in_time(show: Nodes) -> bytes:
+    """Each packet's samples at its timestamp. The raw file closes the gap where a frame was left out."""
+    heard = bytearray()
+    with Path(show.folder, "sound").open("rb") as samples:
+        for line in show.read("packets").splitlines():
+            if not line.startswith("#"):
+                _, _, first_sample, _, size, *_ = line.split(",")
+                heard += bytes(9 * int(first_sample) - len(heard)) + samples.read(int(size))
+    return bytes(heard)
+
+
 def main(show: Nodes) -> None:
     show.bring_up("v", *HUB)
     time.sleep(2)
     lacked = not_played(show)
     ffmpeg = show.spawn("ffmpeg -v error -protocol_whitelist file,udp,rtp -buffer_size 4000000 -i out.sdp -t 6 "
-                        "-c copy -f s24be sound".split(), "far.log")
+                        "-c copy -f s24be sound -t 6 -c copy -f framecrc packets".split(), "far.log")
     time.sleep(2)
     kill_a_router_and_cut_a_path(show)
     time.sleep(1)
@@ -40,7 +51,7 @@ def main(show: Nodes) -> None:
     expect("ffmpeg gets its six seconds", show.read("far.log"), ffmpeg.wait(20) == 0)
 
     # The span that is judged begins before the faults.
-    heard, size, cut = Path(show.folder, "sound").read_bytes(), 9 * FRAME, answer["frame"]
+    heard, size, cut = sound_in_time(show), 9 * FRAME, answer["frame"]
     frames = {frame: frame_from(frame * FRAME, frame >= cut) for frame in range(cut - 75, cut + 100)}
     starts = [heard.find(samples) - (frame - cut) * size for frame, samples in frames.items()]
     start = max(set(starts), key=lambda at_cut: sum(heard.startswith(samples, at_cut + (frame - cut) * size)

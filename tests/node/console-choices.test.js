@@ -441,12 +441,12 @@ describe("a press acts on what the operator chose", () => {
     const { frame } = (await show.call("/v1/clock")).body;
     const book = (/** @type {number} */ ahead) =>
       show.call("/v1/takes", { changes: { "world/out4": ["v1/cam1"] }, frame: frame + ahead });
-    await book(9000);
-    await anna.page.waitForSelector("#bookings button");
     const rows = await anna.page.locator("#bookings li").count();
+    await book(9000);
+    await anna.page.waitForSelector(`#bookings li:nth-child(${rows + 1})`, { state: "attached" });
     await book(8000);
     // The first row's button is replaced when the page hears of that booking.
-    await anna.page.waitForSelector(`#bookings li:nth-child(${rows + 1})`, { state: "attached" });
+    await anna.page.waitForSelector(`#bookings li:nth-child(${rows + 2})`, { state: "attached" });
     await anna.page
       .locator("#bookings button:is(:disabled, [aria-disabled=true])")
       .first()
