@@ -64,11 +64,14 @@ class HandOffProcess {
     hand_off::SdpFile sdp(options_.sdp, listen_);
     const hand_off::Streams& streams = sdp.streams();
     hand_off::Courier courier(streams, order_of(options_, streams));
-    const hand_off::Intake intake(streams, options_.output, listen_,
-                                  std::bind_front(&hand_off::Courier::post, &courier));
-    while (!sdp.has_changed()) {
+    hand_off::Intake intake(streams, options_.output, listen_,
+                            std::bind_front(&hand_off::Courier::post, &courier));
+    while (sdp.has_same_formats()) {
+      intake.follow(streams);
+      courier.follow(streams);
       hand_off::Readings readings = courier.readings();
       readings.patched_frames = intake.patched_frames();
+      readings.missed_frames = intake.missed_frames();
       if (!rest(readings)) return false;
     }
     return true;

@@ -51,7 +51,7 @@ Step run_venue(NodeShow& show, const Platform& /*platform*/, const OpenProcess& 
   rtp::Ingest ingest(process->service_setup(), venue, venue.shared_timebase(),
                      std::bind_front(&proxy::Proxies::offer, &proxies), show.home().folder(), &content);
   Historian historian(venue, show.follows_crash(), show.home().folder());
-  sidecar::Supervisor supervisor(process->service_setup());
+  sidecar::Supervisor supervisor(process->service_setup(), venue.shared_timebase());
   const Step step = process->run(venue, &historian, {&ingest, &proxies, &content, &supervisor});
   venue.darken_tally();
   return step;
@@ -127,7 +127,7 @@ Step run_receiver(NodeShow& show, const Platform& /*platform*/, const OpenProces
     receiver.set_slates(rtp::make_slates(next, process->config().id));
   };
   Historian historian(receiver, show.follows_crash(), show.home().folder());
-  sidecar::Supervisor supervisor(process->service_setup());
+  sidecar::Supervisor supervisor(process->service_setup(), receiver.shared_timebase());
   return process->run(receiver, &historian, {&egress, &supervisor});
 }
 

@@ -15,7 +15,6 @@ constexpr unsigned kSecondsToFinish = 10;
 
 struct RecordOptions {
   std::filesystem::path sdp;
-  std::string listen;
   std::string output;
   recorder::Folder::Settings folder;
 };
@@ -23,18 +22,25 @@ struct RecordOptions {
 /// False once it has been told to stop.
 bool record_until_changed(const RecordOptions& options, const sigset_t& signals) {
   const Platform& clock = real_platform();
-  const Address listen = Address::parse_ip(options.listen).value();
-  hand_off::SdpFile sdp(options.sdp, listen);
+  hand_off::SdpFile sdp(options.sdp, {});
   const Rate rate = sdp.streams().rate;
   recorder::Folder folder(sdp.streams(), options.folder);
   recorder::Spooler spooler(clock.now(), rate, folder);
-  const hand_off::Intake intake(sdp.streams(), options.output, listen, [&](hand_off::Frame frame) {
-    const FrameNumber number = recorder::frame_stamped(rate, frame.timestamp, clock.wall());
-    spooler.post(clock.now(), number, std::move(frame));
+  // The host's clock may be hours out, so the first frames wait until the receiver has told it show time.
+  std::optional<Timebase> timebase;
+  std::deque<hand_off::Frame> undated;
+  hand_off::Intake intake(sdp.streams(), options.output, {}, [&](hand_off::Frame frame) {
+    if (const auto news = sidecar::hear_supervisor()) timebase = news;
+    for (undated.push_back(std::move(frame)); timebase && !undated.empty(); undated.pop_front()) {
+      const FrameNumber number =
+          recorder::frame_stamped(rate, undated.front().timestamp, timebase->show(clock.now()));
+      spooler.post(clock.now(), number, std::move(undated.front()));
+    }
   });
-  for (std::uint64_t watch = 0; !sdp.has_changed(); ++watch) {
+  for (std::uint64_t watch = 0; sdp.has_same_formats(); ++watch) {
+    intake.follow(sdp.streams());
     if (watch % kWatchesForEachReport == 0) {
-      Status status = spooler.status(clock.now(), intake.patched_frames());
+      Status status = spooler.status(clock.now(), intake.patched_frames(), intake.missed_frames());
       status.add("record_free_bytes", {}, folder.free_bytes());
       sidecar::tell_supervisor(status);
     }
@@ -65,7 +71,6 @@ void add_record(CLI::App& app) {
   CLI::App* command = app.add_subcommand("record", "Record an output for its receiver")->group("");
   command->add_option("sdp", options->sdp)->required();
   command->add_option("folder", options->folder.path)->required();
-  command->add_option("--listen", options->listen)->required();
   command->add_option("--output", options->output)->required();
   command->add_option("--source", options->folder.source)->required();
   command->add_option("--keep-free-gb", options->folder.keep_free_gb);

@@ -1,4 +1,6 @@
 // The sidecar of a camera that comes as SRT. Only a gateway runs it.
+#include <spdlog/spdlog.h>
+
 #include "cli/commands.h"
 #include "cli/signals.h"
 #include "sidecar/ffmpeg.h"
@@ -27,10 +29,13 @@ void run_srt_in(const SrtInOptions& options) {
     target.sound = SoundFormat::parse(options.sound.first);
     target.sound_to = Address::parse(options.sound.second).value();
   }
-  srt_in::check_codecs(target, sidecar::list_codecs());
+  const sidecar::Confinement confinement("ffmpeg");
+  if (!confinement.hides_files())
+    spdlog::warn("this kernel has no Landlock, so ffmpeg can read the gateway's files");
+  srt_in::check_codecs(target, sidecar::list_codecs(&confinement));
   const sigset_t signals = hold_signals();
   const sidecar::SrtLibrary srt;
-  srt_in::Reception reception(target, SrtUrl::parse(options.url), options.passphrase_file);
+  srt_in::Reception reception(target, SrtUrl::parse(options.url), options.passphrase_file, confinement);
   while (sigtimedwait(&signals, nullptr, &kReportEvery) <= 0)
     sidecar::tell_supervisor(reception.status(real_platform().now()));
   alarm(kSecondsToHangUp);  // A look-up of a host's name cannot be called off.

@@ -21,7 +21,10 @@ constexpr std::size_t kBurstBytes = 32 * TransportStream::kPacketsTogether * Tra
 }  // namespace
 
 Courier::Courier(Streams streams, Order order)
-    : streams_(std::move(streams)), order_(std::move(order)), thread_(std::bind_front(&Courier::run, this)) {}
+    : streams_(std::move(streams)),
+      next_streams_(streams_),
+      order_(std::move(order)),
+      thread_(std::bind_front(&Courier::run, this)) {}
 
 void Courier::post(Frame frame) {
   const std::scoped_lock lock(mutex_);
@@ -29,10 +32,15 @@ void Courier::post(Frame frame) {
   if (!taken_) return;
   if (std::ssize(queue_) > streams_.rate.frames_in(kLongestQueue)) {
     queue_.pop_front();
-    readings_.skipped_frames += *taken_ >= kFramesOfStart ? 1 : 0;
+    readings_.skipped_frames += order_.is_untouched || *taken_ >= kFramesOfStart ? 1 : 0;
   }
   queue_.push_back(std::move(frame));
   posted_.notify_one();
+}
+
+void Courier::follow(const Streams& streams) {
+  const std::scoped_lock lock(mutex_);
+  next_streams_ = streams;
 }
 
 Readings Courier::readings() const {
@@ -45,8 +53,8 @@ void Courier::run(const std::stop_token& stop) try {
   order_.is_untouched ? Tr07Muxer::check(streams_) : check_encodable(streams_, sidecar::list_codecs());
   if (!order_.srt) return send_encoded(nullptr, stop);
   while (!stop.stop_requested()) {
-    if (const auto call = sidecar::make_call(*order_.srt, order_.passphrase_file, stop,
-                                             std::bind_front(&Courier::say, this))) {
+    if (const auto call = sidecar::make_call(*order_.srt, SrtCall::Side::kSender, order_.passphrase_file,
+                                             stop, std::bind_front(&Courier::say, this))) {
       spdlog::info("sending to {}", call->peer());
       order_.is_untouched ? send_untouched(*call, stop) : send_encoded(call.get(), stop);
       say(fmt::format("the call with {} has ended", call->peer()));
@@ -76,10 +84,13 @@ void Courier::send_untouched(const SrtCall& call, const std::stop_token& stop) {
 }
 
 void Courier::send_encoded(const SrtCall* call, const std::stop_token& stop) {
+  LeapMarker leaps;
   const auto send_packets = [&](Bytes stream) {
-    const std::size_t whole = stream.size() - stream.size() % TransportStream::kPacketBytes;
-    send(*call, stream.first(whole));
-    return whole;
+    const Bytes whole = stream.first(stream.size() - stream.size() % TransportStream::kPacketBytes);
+    Buffer packets(whole.begin(), whole.end());
+    if (fits_mpeg_ts(streams_)) leaps.mark(packets);
+    send(*call, packets);
+    return whole.size();
   };
   std::optional<sidecar::Ffmpeg> ffmpeg;
   Buffer coding;
@@ -104,6 +115,7 @@ void Courier::for_each_frame(const SrtCall* call, const std::stop_token& stop,
                              const std::function<void(const Frame&, bool)>& take) {
   std::unique_lock lock(mutex_);
   readings_.why_no_taker.clear();
+  streams_ = next_streams_;
   taken_ = 0;
   for (SrtCall::Counts before; !stop.stop_requested();) {
     if (call != nullptr) {
@@ -113,6 +125,7 @@ void Courier::for_each_frame(const SrtCall* call, const std::stop_token& stop,
       readings_.link.resent_packets += counts.resent_packets - before.resent_packets;
       readings_.link.dropped_packets += counts.dropped_packets - before.dropped_packets;
       readings_.link.round_trip = counts.round_trip;
+      readings_.link.latency = counts.latency;
       before = counts;
     }
     if (!posted_.wait_for(lock, stop, 100ms, [&] { return !queue_.empty(); })) continue;

@@ -32,7 +32,9 @@ class Courier {
 
   /// Never waits for the taker.
   void post(Frame frame);
-  /// All but `patched_frames`. Throws whatever has ended the thread.
+  /// For the next call. The streams must have the formats that they had.
+  void follow(const Streams& streams);
+  /// All but what the Framer counts. Throws whatever has ended the thread.
   Readings readings() const;
 
  private:
@@ -46,7 +48,8 @@ class Courier {
   void send(const sidecar::SrtCall& call, Bytes stream);
   void say(std::string why_no_taker);
 
-  const Streams streams_;
+  Streams streams_;  ///< Of this call. Only the thread changes it.
+  Streams next_streams_;
   const Order order_;
   mutable std::mutex mutex_;
   std::condition_variable_any posted_;

@@ -6,12 +6,15 @@
 #include <map>
 
 #include "show/input_error.h"
+#include "show/untouched.h"
 #include "sidecar/ffmpeg.h"
+#include "sidecar/pixel_shape.h"
 
 namespace framelock::hand_off {
 namespace {
 
 using sidecar::has_line;
+using sidecar::pixel_shape;
 
 constexpr int kKbpsPerChannel = 128;
 
@@ -42,7 +45,13 @@ std::string picture_filter(const VideoFormat& format) {
                                : is_wide                            ? "bt2020-10"
                                                                     : primaries;
   const bool is_rgb = format.sampling == Sampling::kRgb;
-  std::string filter = format.interlaced ? "weave=top,setfield=tff,scale=interl=1" : "scale=interl=0";
+  std::string filter = format.interlaced ? "setfield=tff,scale=interl=1" : "scale=interl=0";
+  // H.264 in 4:2:0 needs an even count of columns, and of lines in each field.
+  if (const int lines = 2 * format.fields(); format.width % 2 != 0 || format.height % lines != 0)
+    filter.insert(0, fmt::format("pad=2*ceil(iw/2):{0}*ceil(ih/{0}),", lines));
+  if (format.interlaced && format.encoding == Encoding::kJpegXs)
+    filter.insert(
+        0, fmt::format("weave=top,setsar={}/{},", pixel_shape(format).first, pixel_shape(format).second));
   // ffmpeg takes all RGB for full range.
   if (is_rgb && !format.full_range) {
     const int step = 1 << (format.depth - 8);
@@ -68,7 +77,7 @@ void check_encodable(const Streams& streams, const std::string& codecs) {
           "this ffmpeg has no libopus, which over 8 channels need: install one that has, as Debian's does");
   }
   if (streams.is_jpeg_xs() && streams.layers.front().format.sampling == Sampling::kRgb)
-    throw InputError("ffmpeg takes all JPEG XS for YCbCr, so RGB can go only untouched");
+    throw InputError(std::string(kRgbOnlyUntouched));
   if (streams.is_jpeg_xs() && !has_line(codecs, " D", " jpegxs ")) {
     throw InputError(
         "this ffmpeg cannot decode JPEG XS: put FFmpeg 8.1 or later first on the PATH, built with "
@@ -76,6 +85,11 @@ void check_encodable(const Streams& streams, const std::string& codecs) {
   }
   if (!streams.layers.empty() && !has_line(codecs, "", " libx264"))
     throw InputError("this ffmpeg has no libx264: install one that has, as Debian's does");
+}
+
+/// Opus takes any number of unrelated channels, but ffmpeg cannot put them in MPEG-TS.
+bool fits_mpeg_ts(const Streams& streams) {
+  return std::ranges::none_of(streams.sounds, [](const auto& track) { return aac_layout(track).empty(); });
 }
 
 std::vector<std::string> ffmpeg_command(const Streams& streams, const std::string& video_rate,
@@ -89,10 +103,11 @@ std::vector<std::string> ffmpeg_command(const Streams& streams, const std::strin
     add({"-map", "0:v", "-fps_mode", "passthrough", "-enc_time_base:v", "1/90000", "-pix_fmt", "yuv420p"});
     add({"-vf", picture_filter(streams.layers.front().format)});
     add({"-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-g", "50"});
+    // What ffmpeg makes of Matroska's rate is never 60000/1001.
+    add({"-x264-params", "fps=" + streams.rate.to_string()});
     add({"-b:v", video_rate, "-maxrate", video_rate, "-bufsize", video_rate});
     if (streams.layers.front().format.interlaced) add({"-flags:v", "+ildct+ilme"});
   }
-  bool fits_mpeg_ts = true;
   for (std::size_t index = 0; index < streams.sounds.size(); ++index) {
     const auto of_track = [&](std::string_view option) { return fmt::format("{}:a:{}", option, index); };
     const std::string layout = aac_layout(streams.sounds[index]);
@@ -101,17 +116,16 @@ std::vector<std::string> ffmpeg_command(const Streams& streams, const std::strin
     add({"-map", of_track("0"), of_track("-b"),
          fmt::format("{}k", kKbpsPerChannel * streams.sounds[index].format.channels)});
     if (layout.empty()) {
-      // Opus takes any number of unrelated channels, but ffmpeg cannot put them in MPEG-TS.
       add({of_track("-filter"), filter, of_track("-c"), "libopus", of_track("-mapping_family"), "255"});
-      fits_mpeg_ts = false;
     } else {
       add({of_track("-filter"), fmt::format("{},channelmap=channel_layout={}", filter, layout),
            of_track("-c"), "aac"});
     }
   }
-  if (fits_mpeg_ts && is_for_latm(streams.sounds)) add({"-mpegts_flags", "latm"});
-  if (!fits_mpeg_ts) add({"-cluster_time_limit", "100"});
-  add({"-flush_packets", "1", "-f", fits_mpeg_ts ? "mpegts" : "matroska", "-y", destination});
+  const bool is_mpeg_ts = fits_mpeg_ts(streams);
+  if (is_mpeg_ts && is_for_latm(streams.sounds)) add({"-mpegts_flags", "latm"});
+  is_mpeg_ts ? add({"-pcr_period", "20"}) : add({"-cluster_time_limit", "100"});
+  add({"-flush_packets", "1", "-f", is_mpeg_ts ? "mpegts" : "matroska", "-y", destination});
   return command;
 }
 

@@ -8,6 +8,9 @@ namespace framelock::hand_off {
 /// `codecs` is what `ffmpeg -codecs` prints. Throws an InputError that says what to install or to change.
 void check_encodable(const Streams& streams, const std::string& codecs);
 
+/// Otherwise the stream is Matroska.
+bool fits_mpeg_ts(const Streams& streams);
+
 std::vector<std::string> ffmpeg_command(const Streams& streams, const std::string& video_rate,
                                         const std::string& destination);
 

@@ -18,19 +18,25 @@ constexpr Address kSender{};
 
 /// Copies what the packets have of the samples from `first` on, and returns how many bytes that was.
 std::size_t fill(Buffer& sound, std::int64_t first, std::int64_t sample_bytes,
-                 std::map<std::int64_t, Buffer>& packets) {
+                 const std::map<std::int64_t, Buffer>& packets) {
   std::size_t filled = 0;
-  for (auto packet = packets.begin(); packet != packets.end(); packet = packets.erase(packet)) {
-    const std::int64_t start = (packet->first - first) * sample_bytes;
-    const std::int64_t end = start + std::ssize(packet->second);
+  for (const auto& [number, packet] : packets) {
+    const std::int64_t start = (number - first) * sample_bytes;
+    const std::int64_t end = start + std::ssize(packet);
     const std::int64_t from = std::max<std::int64_t>(start, 0);
     if (const std::int64_t length = std::min(end, std::ssize(sound)) - from; length > 0) {
-      std::copy_n(packet->second.begin() + (from - start), length, sound.begin() + from);
+      std::copy_n(packet.begin() + (from - start), length, sound.begin() + from);
       filled += length;
     }
     if (end > std::ssize(sound)) break;
   }
   return filled;
+}
+
+void drop_before(std::int64_t sample, std::int64_t sample_bytes, std::map<std::int64_t, Buffer>& packets) {
+  while (!packets.empty() &&
+         packets.begin()->first + std::ssize(packets.begin()->second) / sample_bytes <= sample)
+    packets.erase(packets.begin());
 }
 
 }  // namespace
@@ -127,11 +133,26 @@ void Framer::hand_on_frames() {
   const Ticks slowest = std::ranges::min_element(lanes_, {}, &Lane::end)->end;
   if (!leader.start) return;
   if (!next_) next_ = leader.start;
-  // After a break in every stream, it skips to the present.
-  if (const Ticks gap = leader.end - period_ - *next_; gap > kLongestStep) *next_ += gap / period_ * period_;
-  for (Ticks time = time_of_next(); time + period_ <= slowest || time + period_ + kPatience <= leader.end;
-       time = time_of_next())
+  for (;;) {
+    skip_break();
+    const Ticks time = time_of_next();
+    if (time + period_ > slowest && time + period_ + kPatience > leader.end) return;
     hand_on(time);
+  }
+}
+
+/// After a break in every stream, it goes on from the first thing that it has, however old that is.
+void Framer::skip_break() {
+  constexpr Ticks kNothing = std::numeric_limits<Ticks>::max();
+  Ticks first = kNothing;
+  for (const Lane& lane : lanes_) {
+    if (!lane.pictures.empty()) first = std::min(first, lane.pictures.begin()->first);
+    if (!lane.samples.empty()) first = std::min(first, lane.samples.begin()->first * kTicksPerSample);
+  }
+  if (first == kNothing || first - next_.value() <= kLongestStep) return;
+  const Ticks frames = (first - next_.value() + period_ / 2) / period_;
+  next_.value() += frames * period_;
+  missed_frames_ += has_handed_on_ ? frames : 0;
 }
 
 /// Frames follow the pictures, which leave the grid while a delay glides. But a timestamp that was rounded
@@ -146,7 +167,8 @@ Ticks Framer::time_of_next() const {
 void Framer::hand_on(Ticks time) {
   next_ = time + period_;
   const auto sample_at = [&](Ticks at) { return (at - sample_phase_) / kTicksPerSample; };
-  if (std::abs(next_sample_ * kTicksPerSample - time) >= period_) next_sample_ = sample_at(time);
+  if (!has_handed_on_ || std::abs(next_sample_ * kTicksPerSample - time) >= period_)
+    next_sample_ = sample_at(time);
   const std::int64_t first_sample = std::exchange(next_sample_, sample_at(time + period_));
   Frame frame{.time = time,
               .sound_time = first_sample * kTicksPerSample + sample_phase_,
@@ -165,6 +187,8 @@ void Framer::hand_on(Ticks time) {
           static_cast<std::int64_t>(streams_.sounds[frame.sounds.size()].format.sample_bytes());
       Buffer& sound = frame.sounds.emplace_back((next_sample_ - first_sample) * sample_bytes);
       is_whole = fill(sound, first_sample, sample_bytes, lane.samples) >= sound.size() && is_whole;
+      // The first picture may begin before this frame ends.
+      drop_before(has_handed_on_ ? next_sample_ : first_sample, sample_bytes, lane.samples);
       has_begun = has_begun && (has_handed_on_ || lane.start < frame.sound_time + kTicksPerSample);
     }
   }

@@ -33,6 +33,8 @@ class Framer {
 
   /// Frames in which a picture was repeated or a sample is silence.
   std::uint64_t patched_frames() const { return patched_frames_; }
+  /// Frames that were left out, since nothing at all came for over `kLongestStep`.
+  std::uint64_t missed_frames() const { return missed_frames_; }
 
  private:
   struct Lane {
@@ -54,6 +56,7 @@ class Framer {
   void take_field(std::size_t layer, const rtp::Frame& field);
   void take_samples(std::size_t level, MonoTime arrival, const rtp::Packet& packet);
   void hand_on_frames();
+  void skip_break();
   Ticks time_of_next() const;
   void hand_on(Ticks time);
 
@@ -68,6 +71,7 @@ class Framer {
   std::uint32_t timestamp_of_zero_ = 0;  ///< Of pictures.
   bool has_handed_on_ = false;
   std::uint64_t patched_frames_ = 0;
+  std::uint64_t missed_frames_ = 0;
 };
 
 }  // namespace framelock::hand_off

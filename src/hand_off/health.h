@@ -10,6 +10,7 @@ namespace framelock::hand_off {
 struct Readings {
   std::uint64_t frames = 0;
   std::uint64_t patched_frames = 0;
+  std::uint64_t missed_frames = 0;
   std::uint64_t skipped_frames = 0;  ///< They could not be encoded or sent in time.
   std::string why_no_taker;          ///< Empty while there is one.
   sidecar::SrtCall::Counts link;
@@ -20,6 +21,8 @@ class Health {
   /// An alarm stands for this long after its last cause. A start has as long to find its input and its taker.
   static constexpr Duration kHold = 3s;
   static constexpr Duration kSilence = 1500ms;
+  /// A shorter latency leaves no time to send a packet a third time.
+  static constexpr int kLeastRoundTrips = 3;
 
   explicit Health(MonoTime now) : started_at_(now) {}
 
@@ -35,7 +38,7 @@ class Health {
   };
 
   MonoTime started_at_;
-  Growth frames_, patched_, skipped_, dropped_;
+  Growth frames_, patched_, missed_, skipped_, dropped_, resent_;
 };
 
 }  // namespace framelock::hand_off

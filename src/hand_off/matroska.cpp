@@ -1,9 +1,11 @@
 #include "hand_off/matroska.h"
 
 #include <bit>
+#include <cmath>
 
 #include "hand_off/planes.h"
 #include "rtp/jpeg_xs_picture.h"
+#include "sidecar/pixel_shape.h"
 
 namespace framelock::hand_off {
 namespace {
@@ -13,9 +15,13 @@ using rtp::append;
 enum class Tag : std::uint32_t {
   kEbml = 0x1a45dfa3,
   kDocType = 0x4282,
+  kDocTypeVersion = 0x4287,
+  kDocTypeReadVersion = 0x4285,
   kSegment = 0x18538067,
   kInfo = 0x1549a966,
   kTimestampScale = 0x2ad7b1,
+  kMuxingApp = 0x4d80,
+  kWritingApp = 0x5741,
   kDuration = 0x4489,
   kSeekHead = 0x114d9b74,
   kSeek = 0x4dbb,
@@ -37,12 +43,17 @@ enum class Tag : std::uint32_t {
   kTracks = 0x1654ae6b,
   kTrackEntry = 0xae,
   kTrackNumber = 0xd7,
+  kTrackUid = 0x73c5,
   kTrackType = 0x83,
   kDefaultDuration = 0x23e383,
   kCodecId = 0x86,
   kVideo = 0xe0,
   kPixelWidth = 0xb0,
   kPixelHeight = 0xba,
+  kDisplayWidth = 0x54b0,
+  kDisplayHeight = 0x54ba,
+  kFlagInterlaced = 0x9a,
+  kFieldOrder = 0x9d,
   kUncompressedFourCc = 0x2eb524,
   kAudio = 0xe1,
   kSamplingFrequency = 0xb5,
@@ -58,7 +69,7 @@ using enum Tag;
 constexpr std::uint64_t kLongLength = std::uint64_t{1} << 56;
 
 /// Where the segment's content begins, from which Matroska counts places.
-constexpr std::uint64_t kSegmentStart = 42;
+constexpr std::uint64_t kSegmentStart = 78;
 
 std::int64_t microseconds(Ticks time) { return time * 1000 / (kTicksPerSecond / 1000); }
 
@@ -90,16 +101,25 @@ void add_number(Buffer& out, Tag tag, std::uint64_t number) {
 }
 
 void add_picture_track(Buffer& out, const VideoFormat& format, Rate rate) {
+  constexpr int kInterlaced = 1;
+  constexpr int kProgressive = 2;
+  constexpr int kTopFieldFirst = 1;
   const bool is_raw = format.encoding == Encoding::kRaw;
   add_number(out, kTrackType, 1);
-  add_number(out, kDefaultDuration, rate.period().count() / format.fields());
+  add_number(out, kDefaultDuration, std::llround(1e9 / rate.per_second() / (is_raw ? 1 : format.fields())));
   add_text(out, kCodecId,
            is_raw                               ? "V_UNCOMPRESSED"
            : format.encoding == Encoding::kJpeg ? "V_MJPEG"
                                                 : "V_JPEGXS");
   add(out, kVideo, [&] {
     add_number(out, kPixelWidth, format.width);
-    add_number(out, kPixelHeight, format.field().height);
+    const VideoFormat picture = is_raw ? format : format.field();
+    add_number(out, kPixelHeight, picture.height);
+    const auto [wide, high] = sidecar::pixel_shape(picture);
+    add_number(out, kDisplayWidth, picture.width * wide / high);
+    add_number(out, kDisplayHeight, picture.height);
+    add_number(out, kFlagInterlaced, picture.interlaced ? kInterlaced : kProgressive);
+    if (picture.interlaced) add_number(out, kFieldOrder, kTopFieldFirst);
     if (is_raw) add_text(out, kUncompressedFourCc, planes_code(format));
   });
 }
@@ -124,6 +144,14 @@ void add_block(Buffer& out, int track, Ticks time, const auto& add_content) {
       add_content();
     });
   });
+}
+
+Buffer woven(const VideoFormat& format, const Picture& fields) {
+  Buffer frame;
+  frame.reserve(format.raw_bytes());
+  for (int line = 0; line < format.height; ++line)
+    append(frame, Bytes(fields[line % 2]).subspan(line / 2 * format.line_bytes(), format.line_bytes()));
+  return frame;
 }
 
 void add_tags(Buffer& out, const MatroskaFile& file) {
@@ -172,10 +200,15 @@ Buffer matroska_index(const MatroskaFile& file) {
 
 Buffer matroska_header(const Streams& streams, const MatroskaFile* file) {
   Buffer out;
-  add(out, kEbml, [&] { add_text(out, kDocType, "matroska"); });
+  add(out, kEbml, [&] {
+    add_text(out, kDocType, "matroska");
+    add_number(out, kDocTypeVersion, 4);
+    add_number(out, kDocTypeReadVersion, 2);
+  });
   open(out, kSegment);
   add(out, kInfo, [&] {
     add_number(out, kTimestampScale, 1us / 1ns);
+    for (const Tag tag : {kMuxingApp, kWritingApp}) add_text(out, tag, "framelock");
     if (file != nullptr)
       add_number(out, kDuration,
                  std::bit_cast<std::uint64_t>(static_cast<double>(microseconds(file->duration))));
@@ -184,6 +217,7 @@ Buffer matroska_header(const Streams& streams, const MatroskaFile* file) {
   const auto add_track = [&](const auto& add_rest) {
     add(out, kTrackEntry, [&] {
       add_number(out, kTrackNumber, ++track);
+      add_number(out, kTrackUid, track);
       add_rest();
     });
   };
@@ -204,12 +238,18 @@ void write_matroska(const Streams& streams, const Frame& frame, Buffer& bytes) {
   int track = 0;
   for (const auto& picture : frame.layers) {
     const VideoFormat& format = streams.layers.at(track++).format;
+    if (format.encoding == Encoding::kRaw) {
+      add_block(bytes, track, frame.time, [&] {
+        format.interlaced ? append_planes(format, woven(format, *picture), bytes)
+                          : append_planes(format, picture->front(), bytes);
+      });
+      continue;
+    }
     for (Ticks time = frame.time; const Buffer& field : *picture) {
       add_block(bytes, track, time, [&] {
-        if (format.encoding == Encoding::kRaw) return append_planes(format.field(), field, bytes);
         append(bytes, Bytes(field).subspan(streams.is_jpeg_xs() ? rtp::jpeg_xs::box_bytes(field) : 0));
       });
-      time += period_of(streams.rate) / 2;
+      time += 2;  // No more, since ffmpeg's `weave` gives a frame its second field's time.
     }
   }
   for (const Buffer& sound : frame.sounds)

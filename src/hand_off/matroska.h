@@ -20,7 +20,7 @@ struct MatroskaFile {
 /// Its size does not change with the duration or the index, so it can be written over.
 Buffer matroska_header(const Streams& streams, const MatroskaFile* file = nullptr);
 Buffer matroska_index(const MatroskaFile& file);
-/// Replaces `bytes`. Each field goes as a picture of its own.
+/// Replaces `bytes`. Each field of JPEG XS goes as a picture of its own.
 void write_matroska(const Streams& streams, const Frame& frame, Buffer& bytes);
 
 }  // namespace framelock::hand_off

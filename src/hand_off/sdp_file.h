@@ -8,19 +8,28 @@ namespace framelock::hand_off {
 
 class SdpFile {
  public:
-  /// Throws InputError, as `has_changed` may.
+  /// Throws InputError, as `has_same_formats` may.
   SdpFile(std::filesystem::path path, const Address& listen)
       : path_(std::move(path)), listen_(listen), streams_(read()) {}
 
-  /// As they were at first.
   const Streams& streams() const { return streams_; }
-  bool has_changed() {
+  /// Looks at the file. While its formats are the first ones, `streams` follows the rest, such as its legs.
+  bool has_same_formats() {
     std::error_code is_gone;
     const auto written = std::filesystem::last_write_time(path_, is_gone);
-    return !is_gone && std::exchange(read_at_, written) != written && read() != streams_;
+    if (is_gone || std::exchange(read_at_, written) == written) return true;
+    Streams fresh = read();
+    if (formats_of(fresh) != formats_of(streams_)) return false;
+    streams_ = std::move(fresh);
+    return true;
   }
 
  private:
+  static Streams formats_of(Streams streams) {
+    for (Streams::Layer& layer : streams.layers) layer = {layer.format};
+    for (Streams::Sound& sound : streams.sounds) sound = {sound.format};
+    return streams;
+  }
   Streams read() const { return read_streams(read_text_file(path_), listen_); }
 
   std::filesystem::path path_;

@@ -4,6 +4,7 @@
 
 #include "rtp/jpeg_xs_picture.h"
 #include "show/input_error.h"
+#include "show/untouched.h"
 
 namespace framelock::hand_off {
 namespace {
@@ -13,10 +14,6 @@ using rtp::append_number;
 
 constexpr std::uint8_t kJpegXsType = 0x32;
 constexpr std::uint8_t kPrivateType = 0x06;
-/// What one section of a program map can list, beside four layers.
-constexpr std::size_t kMostSoundTracks = 64;
-/// A slower frame's eight channels are more than a PES packet can state the length of.
-constexpr int kLeastFramesWithSound = 23;
 
 /// What a transport stream says of a picture. It has the fields of the boxes that RTP has.
 struct Description {
@@ -83,7 +80,7 @@ Buffer sound_unit(SoundFormat format, Bytes samples, int first, std::int64_t fir
   constexpr int kBlockSamples = 192;
   constexpr int kPairBytes = 7;
   constexpr int kOf24Bits = 2 << 4;
-  const int pairs = (std::min(format.channels - first, Tr07Muxer::kTrackChannels) + 1) / 2;
+  const int pairs = (std::min(format.channels - first, kSt302Channels) + 1) / 2;
   const std::size_t count = samples.size() / format.sample_bytes();
   Buffer unit;
   append_number<2>(unit, count * pairs * kPairBytes);
@@ -107,27 +104,23 @@ Buffer sound_unit(SoundFormat format, Bytes samples, int first, std::int64_t fir
 
 void Tr07Muxer::check(const Streams& streams) {
   if (!streams.is_jpeg_xs()) throw InputError("the picture is not JPEG XS, so it can go only as h264");
-  std::size_t tracks = 0;
-  for (const Streams::Sound& sound : streams.sounds)
-    tracks += rtp::divide_up(sound.format.channels, kTrackChannels);
-  if (tracks > kMostSoundTracks)
-    throw InputError(fmt::format("its sound needs {} tracks, and {} is the most", tracks, kMostSoundTracks));
-  if (tracks > 0 && streams.rate.per_second() < kLeastFramesWithSound)
-    throw InputError(
-        fmt::format("JPEG XS goes with sound only at {} frames a second or more", kLeastFramesWithSound));
+  if (const auto why = why_sound_cannot_go_untouched(streams.rate, streams.sounds)) throw InputError(*why);
 }
 
 Buffer Tr07Muxer::write(const Frame& frame) {
   std::vector<TransportStream::Track> tracks;
   for (std::size_t layer = 0; layer < frame.layers.size(); ++layer)
     tracks.push_back(picture_track(layer, frame));
+  // Sound has its picture's stamp, but for a picture that has left the grid, as after a step of the clock.
+  const Ticks after = (frame.sound_time - frame.time) / kTicksPerSample * kTicksPerSample;
   for (std::size_t level = 0; level < frame.sounds.size(); ++level) {
     const SoundFormat format = streams_.sounds[level].format;
-    for (int first = 0; first < format.channels; first += kTrackChannels) {
+    for (int first = 0; first < format.channels; first += kSt302Channels) {
       tracks.push_back(
           {.type = kPrivateType,
            .descriptors = {5, 4, 'B', 'S', 'S', 'D'},  // The name that ST 302 has registered.
-           .unit = sound_unit(format, frame.sounds[level], first, frame.sound_time / kTicksPerSample)});
+           .unit = sound_unit(format, frame.sounds[level], first, frame.sound_time / kTicksPerSample),
+           .after = after});
     }
   }
   return stream_.write(frame.time, period_of(streams_.rate), tracks);

@@ -9,9 +9,6 @@ namespace framelock::hand_off {
 
 class Tr07Muxer {
  public:
-  /// ST 302 holds no more, so a larger level is several tracks.
-  static constexpr int kTrackChannels = 8;
-
   /// Throws InputError if the streams cannot go so.
   static void check(const Streams& streams);
 

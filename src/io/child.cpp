@@ -34,6 +34,7 @@ void reap_abandoned() {
   for (int stream = 0; stream <= STDERR_FILENO; ++stream) {
     if (wiring.streams[stream] >= 0) dup2(wiring.streams[stream], stream);
   }
+  if (wiring.prepare && !wiring.prepare()) _exit(kCannotRun);
   closefrom(std::max(STDERR_FILENO, wiring.last_inherited) + 1);
   if (getppid() == parent) execvp(wiring.program.empty() ? arguments[0] : wiring.program.c_str(), arguments);
   _exit(kCannotRun);

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,6 +24,8 @@ class Child {
     std::array<int, 3> streams{-1, -1, -1};  ///< Its input, output and errors. -1 shares the parent's.
     std::string program;                     ///< If that is not the command's first word.
     int last_inherited = 0;  ///< It keeps descriptors up to this one, unless they are to close on exec.
+    /// Runs in the child, and may make nothing but system calls. The program is run only if it succeeds.
+    std::function<bool()> prepare;
   };
 
   /// `command` starts with the program, which is looked for on PATH. Its output is appended to `log`, or

@@ -119,14 +119,20 @@ void examine_inputs(const Show& show, const NodeConfig& gateway, const std::vect
   }
 }
 
-void examine_srt(const Show& show, const NodeConfig& gateway, const std::vector<const NodeConfig*>& beside,
+void examine_srt(const Show& show, const NodeConfig& self, const std::vector<const NodeConfig*>& beside,
                  Findings& findings) {
   std::vector<Listener> taken;
-  for (const NodeConfig* node : beside) std::ranges::copy(listeners_of(*node), std::back_inserter(taken));
-  for (const auto& [name, input] : inputs_of(show, show.sites.at(gateway.venue()))) {
-    if (!is_multicast(input.listen)) taken.push_back({name, as_taken_by(gateway, input).listen});
+  for (const NodeConfig* node : beside) {
+    std::ranges::copy(listeners_of(*node), std::back_inserter(taken));
+    if (node->id >= self.id || are_apart(*node, self)) continue;
+    for (const PortUse& use : srt_listeners_of(show, *node)) taken.push_back({use.stream, use.first});
   }
-  for (const PortUse& use : srt_listeners_of(show, gateway)) {
+  if (self.role == Role::kVenue) {
+    for (const auto& [name, input] : inputs_of(show, show.sites.at(self.venue()))) {
+      if (!is_multicast(input.listen)) taken.push_back({name, as_taken_by(self, input).listen});
+    }
+  }
+  for (const PortUse& use : srt_listeners_of(show, self)) {
     const Listener own{use.stream, use.first};
     const auto other =
         std::ranges::find_if(taken, [&](const Listener& each) { return own.clashes_with(each); });
@@ -182,6 +188,12 @@ void examine_shell_words(const Show& show, Findings& findings) {
     for (const Delivery& delivery : output.deliveries) {
       for (const RtpOutput& rtp : delivery.rtp) paths.push_back(rtp.sdp);
     }
+    for (const RecorderConfig& recorder : output.recorders) paths.push_back(recorder.folder);
+    for (const HandOff& hand_off : output.hand_offs) paths.push_back(hand_off.passphrase_file);
+  }
+  for (const auto& [id, camera] : show.cameras) {
+    const auto* const source = std::get_if<RtpSource>(&camera.source);
+    if (source != nullptr && source->srt) paths.push_back(source->srt->passphrase_file);
   }
   std::map<std::string, std::string> words;
   for (const std::filesystem::path& path : paths) {
@@ -205,8 +217,7 @@ void examine_clashes(const Show& show, Findings& findings) {
     examine_files(show, nodes, findings);
     examine_ports(nodes, findings);
     for (const NodeConfig* node : nodes) {
-      if (node->role != Role::kVenue) continue;
-      examine_inputs(show, *node, nodes, findings);
+      if (node->role == Role::kVenue) examine_inputs(show, *node, nodes, findings);
       examine_srt(show, *node, nodes, findings);
     }
   }

@@ -9,6 +9,7 @@
 #include "plan/bandwidth.h"
 #include "plan/budget.h"
 #include "plan/clashes.h"
+#include "plan/feeds.h"
 #include "plan/networks.h"
 #include "schedule/sound_levels.h"
 #include "show/address_kind.h"
@@ -262,6 +263,7 @@ Findings examine(const Show& show) {
   for (const Id venue : show.venue_order)
     warn(!used_venues.contains(venue), fmt::format("no production uses {}", show.name_of(venue)));
   examine_stills(show, findings);
+  examine_feeds(show, findings);
   examine_clashes(show, findings);
   examine_networks(show, findings);
   return findings;

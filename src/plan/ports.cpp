@@ -48,14 +48,21 @@ std::vector<TakenStream> streams_taken_by(const Show& show, const NodeConfig& ga
   return streams;
 }
 
-std::vector<PortUse> srt_listeners_of(const Show& show, const NodeConfig& gateway) {
+std::vector<PortUse> srt_listeners_of(const Show& show, const NodeConfig& node) {
   std::vector<PortUse> uses;
-  if (gateway.role != Role::kVenue) return uses;
-  for (const Id id : show.sites.at(gateway.venue()).cameras) {
+  const auto add = [&](const std::string& name, const std::string& url) {
+    if (const auto listen = SrtUrl::parse(url).listen())
+      uses.push_back({.purpose = "srt", .first = *listen, .stream = name});
+  };
+  for (const auto& [id, output] : show.outputs) {
+    for (const HandOff& hand_off : output.hand_offs) {
+      if (hand_off.receiver == node.id) add(hand_off.name, hand_off.url);
+    }
+  }
+  if (node.role != Role::kVenue) return uses;
+  for (const Id id : show.sites.at(node.venue()).cameras) {
     const auto* source = std::get_if<RtpSource>(&show.cameras.at(id).source);
-    if (source == nullptr || !source->srt) continue;
-    if (const auto listen = SrtUrl::parse(source->srt->url).listen())
-      uses.push_back({.purpose = "srt", .first = *listen, .stream = show.name_of(id)});
+    if (source != nullptr && source->srt) add(show.name_of(id), source->srt->url);
   }
   return uses;
 }

@@ -18,8 +18,8 @@ struct PortUse {
 };
 
 std::vector<PortUse> ports_of(const Show& show, const NodeConfig& node);
-/// Where its cameras call in.
-std::vector<PortUse> srt_listeners_of(const Show& show, const NodeConfig& gateway);
+/// Where its cameras, or the takers of its hand-offs, call in.
+std::vector<PortUse> srt_listeners_of(const Show& show, const NodeConfig& node);
 
 /// One leg of one RTP stream that a gateway takes in.
 struct TakenStream {

@@ -19,7 +19,8 @@ class MatroskaContainer final : public Container {
                   {"TIMECODE", timecode.label()},
                   {"DATE_RECORDED", timecode.date()},
                   {"FIRST_FRAME", std::to_string(first)},
-                  {"FORMAT", streams.layers.at(0).format.to_string()}};
+                  {"FRAME_RATE", streams.rate.to_string()},
+{"FORMAT", streams.layers.at(0).format.to_string()}};
   }
 
   std::string_view extension() const override { return "mkv"; }
@@ -68,6 +69,7 @@ class Tr07Container final : public Container {
   Bytes add(const hand_off::Frame& frame, std::uint64_t /*place*/) override {
     hand_off::Frame timed = frame;
     timed.time = next_;
+    timed.sound_time += timed.time - frame.time;
     next_ += period_;
     return bytes_ = muxer_.write(timed);
   }

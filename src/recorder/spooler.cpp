@@ -25,15 +25,19 @@ void Spooler::post(MonoTime now, FrameNumber number, hand_off::Frame frame) {
     ++lost_;
     return;
   }
-  if (std::ssize(queue_) + unsynced_ >= rate_.frames_in(kMostUnsynced)) behind_at_ = now;
-  if (std::ssize(queue_) >= rate_.frames_in(kLongestQueue)) lost_ += std::ssize(std::exchange(queue_, {}));
-  queue_.emplace_back(number, std::move(frame));
+  // A recorder that was held up posts many at once, and the disk must have its chance with them.
+  const auto is_behind = [&](FrameNumber frames, Duration span) {
+    return frames >= rate_.frames_in(span) && !queue_.empty() && now - queue_.front().since >= span / 2;
+  };
+  if (is_behind(std::ssize(queue_) + unsynced_, kMostUnsynced)) behind_at_ = now;
+  if (is_behind(std::ssize(queue_), kLongestQueue)) lost_ += std::ssize(std::exchange(queue_, {}));
+  queue_.push_back({now, number, std::move(frame)});
   posted_.notify_one();
 }
 
 void Spooler::run(const std::stop_token& stop) {
   for (std::unique_lock lock(mutex_); !stop.stop_requested() || !queue_.empty() || unsynced_ > 0;) {
-    std::optional<std::pair<FrameNumber, hand_off::Frame>> next;
+    std::optional<Queued> next;
     if (posted_.wait_for(lock, stop, kSyncEvery, [&] { return !queue_.empty(); })) {
       next = std::move(queue_.front());
       queue_.pop_front();
@@ -43,7 +47,7 @@ void Spooler::run(const std::stop_token& stop) {
     std::string failure;
     lock.unlock();
     try {
-      if (next) disk_.write(next->first, next->second);
+      if (next) disk_.write(next->number, next->frame);
       if (syncs) disk_.sync();
     } catch (const std::runtime_error& error) {
       failure = error.what();
@@ -60,19 +64,22 @@ void Spooler::run(const std::stop_token& stop) {
   }
 }
 
-Status Spooler::status(MonoTime now, std::uint64_t patched_frames) {
+Status Spooler::status(MonoTime now, std::uint64_t patched_frames, std::uint64_t missed_frames) {
   constexpr Duration kHold = 3s;
   const std::scoped_lock lock(mutex_);
   if (std::exchange(patched_, patched_frames) < patched_frames) patched_at_ = now;
+  if (std::exchange(missed_, missed_frames) < missed_frames) missed_at_ = now;
   Status status;
   status.add("record_frames_total", {}, static_cast<double>(saved_));
-  status.add("record_lost_frames_total", {}, static_cast<double>(lost_));
+  status.add("record_lost_frames_total", {}, static_cast<double>(lost_ + missed_));
   status.add("record_patched_frames_total", {}, static_cast<double>(patched_));
   if (!failure_.empty()) status.alarm("record_failing", {}, "is not recording: " + failure_);
   if (now < behind_at_ + kHold)
     status.alarm("record_slow", {}, "has a disk that is over a second behind; at three, frames are lost");
   if (now > posted_at_ + kHold) {
     status.alarm("record_input", {}, "gets no frames from its receiver");
+  } else if (now < missed_at_ + kHold) {
+    status.alarm("record_input", {}, "has missed frames from its receiver");
   } else if (now < patched_at_ + kHold) {
     status.alarm("record_input", {},
                  "lacks packets from its receiver, and records repeats or silence for them");

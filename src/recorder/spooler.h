@@ -36,25 +36,33 @@ class Spooler {
   /// Never waits for the disk. What is queued when this object ends is still written.
   void post(MonoTime now, FrameNumber number, hand_off::Frame frame);
   /// Each alarm's text is to follow the recorder's name.
-  Status status(MonoTime now, std::uint64_t patched_frames);
+  Status status(MonoTime now, std::uint64_t patched_frames, std::uint64_t missed_frames = 0);
 
  private:
+  struct Queued {
+    MonoTime since;
+    FrameNumber number = 0;
+    hand_off::Frame frame;
+  };
+
   void run(const std::stop_token& stop);
 
   const Rate rate_;
   Disk& disk_;
   std::mutex mutex_;
   std::condition_variable_any posted_;
-  std::deque<std::pair<FrameNumber, hand_off::Frame>> queue_;
+  std::deque<Queued> queue_;
   FrameNumber unsynced_ = 0;  ///< Frames that have left the queue.
   FrameNumber saved_ = 0;
   FrameNumber lost_ = 0;
   FrameNumber to_skip_ = 0;  ///< Before a disk that has failed is tried again.
   std::uint64_t patched_ = 0;
+  std::uint64_t missed_ = 0;
   std::string failure_;  ///< Until a sync succeeds.
   MonoTime posted_at_;
   MonoTime behind_at_ = MonoTime::min();
   MonoTime patched_at_ = MonoTime::min();
+  MonoTime missed_at_ = MonoTime::min();
   std::jthread thread_;
 };
 

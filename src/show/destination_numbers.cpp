@@ -8,8 +8,8 @@ using Entry = DestinationNumber;
 std::vector<Entry> entries_of(const Delivery& delivery) {
   std::vector<Entry> entries;
   for (const RtpOutput& rtp : delivery.rtp)
-    entries.push_back(
-        {rtp.flow, rtp.layers.front().to_string(), rtp.from ? rtp.from->ip_string() : "any", rtp.number});
+    entries.push_back({rtp.flow, rtp.layers.front().to_string(), rtp.from ? rtp.from->ip_string() : "any",
+                       rtp.number, rtp.channel_order == kOrderOf51});
   return entries;
 }
 
@@ -54,6 +54,31 @@ std::map<Id, std::vector<DestinationNumber>> destination_numbers(const Show& sho
     }
   }
   return numbers;
+}
+
+void keep_surround(Show& show, const Pins& pins) {
+  for (auto& [id, output] : show.outputs) {
+    for (Delivery& delivery : output.deliveries) {
+      const Id first = first_twin(show, delivery);
+      const std::vector<Entry>* const earlier = lookup(pins.destinations, first);
+      if (earlier == nullptr) continue;
+      const std::vector<Entry> entries = entries_of(*output.delivery_to(first));
+      for (RtpOutput& rtp : delivery.rtp) {
+        const auto said_so = [&](const Entry& old) { return old.flow == rtp.flow && old.is_5_1; };
+        const auto takes_it_back = [&](const Entry& old) {
+          return said_so(old) && std::ranges::any_of(entries, [&](const Entry& entry) {
+                   return entry.flow == old.flow && entry.to == old.to && entry.from == old.from &&
+                          entry.number != RtpOutput::kOfHandOff;
+                 });
+        };
+        const auto* const sound = std::get_if<SoundFormat>(&rtp.format);
+        if (rtp.number == RtpOutput::kOfHandOff && sound != nullptr &&
+            sound->channels == channels_in(std::string(kOrderOf51)) &&
+            std::ranges::any_of(*earlier, said_so) && std::ranges::none_of(*earlier, takes_it_back))
+          rtp.channel_order = kOrderOf51;
+      }
+    }
+  }
 }
 
 void number_destinations(Show& show, const Pins& pins) {

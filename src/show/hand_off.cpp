@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "show/destination_numbers.h"
 #include "show/draft.h"
 #include "show/srt_url.h"
 
@@ -35,8 +36,10 @@ std::vector<RtpOutput> streams_of(const Output& output, const Delivery& delivery
                      .mark_repeats = false,
                      .first_name = output.first_name + part};
     read_sound_packing(table.left_out(), table.left_out(), stream);
-    const auto first = std::ranges::find(delivery.rtp, level.flow, &RtpOutput::flow);
-    if (first != delivery.rtp.end()) stream.channel_order = first->channel_order;
+    for (const RtpOutput& destination : delivery.rtp) {
+      if (destination.flow == level.flow && destination.channel_order == kOrderOf51)
+        stream.channel_order = kOrderOf51;
+    }
     streams.push_back(std::move(stream));
   }
   return streams;

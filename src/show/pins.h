@@ -17,6 +17,7 @@ struct DestinationNumber {
   std::string to;
   std::string from;
   int number = 0;
+  bool is_5_1 = false;
 
   bool operator==(const DestinationNumber&) const = default;
 };

@@ -43,6 +43,7 @@ Draft read_draft(std::string_view text, const std::filesystem::path& origin, Hos
   read_dscp(draft.show, file["network"]);
   read_hand_offs(draft);
   read_recorders(draft);
+  keep_surround(draft.show, pins);
   check_sent_streams(draft);
   file.reject_unknown_keys();
   draft.show.digest = digest_of(draft.show);

@@ -15,18 +15,27 @@
 namespace framelock {
 namespace {
 
+/// The handshake has 16 bits for it, in milliseconds.
+constexpr std::int64_t kLongestLatency = 65'535'999;
+constexpr int kLargestDatagram = 1500;
+/// IPv4's, UDP's and SRT's.
+constexpr int kHeaderBytes = 44;
+
+/// The ranges are those of libsrt's socketconfig.cpp, in the URL's units.
 struct NumberOption {
   std::string_view name;
   SRT_SOCKOPT option;
+  std::int64_t least = 0;
+  std::int64_t most = INT64_MAX;
   int divisor = 1;  ///< ffmpeg has microseconds where libsrt has milliseconds.
 };
 
 constexpr auto kNumberOptions = std::to_array<NumberOption>({
-    {"latency", SRTO_LATENCY, 1000},
-    {"tsbpddelay", SRTO_LATENCY, 1000},
-    {"rcvlatency", SRTO_RCVLATENCY, 1000},
-    {"peerlatency", SRTO_PEERLATENCY, 1000},
-    {"snddropdelay", SRTO_SNDDROPDELAY, 1000},
+    {"latency", SRTO_LATENCY, 0, kLongestLatency, 1000},
+    {"tsbpddelay", SRTO_LATENCY, 0, kLongestLatency, 1000},
+    {"rcvlatency", SRTO_RCVLATENCY, 0, kLongestLatency, 1000},
+    {"peerlatency", SRTO_PEERLATENCY, 0, kLongestLatency, 1000},
+    {"snddropdelay", SRTO_SNDDROPDELAY, 0, INT64_MAX, 1000},
     {"connect_timeout", SRTO_CONNTIMEO},
     {"pbkeylen", SRTO_PBKEYLEN},
     {"enforced_encryption", SRTO_ENFORCEDENCRYPTION},
@@ -34,18 +43,18 @@ constexpr auto kNumberOptions = std::to_array<NumberOption>({
     {"kmpreannounce", SRTO_KMPREANNOUNCE},
     {"maxbw", SRTO_MAXBW},
     {"inputbw", SRTO_INPUTBW},
-    {"oheadbw", SRTO_OHEADBW},
-    {"mss", SRTO_MSS},
-    {"ffs", SRTO_FC},
-    {"ipttl", SRTO_IPTTL},
-    {"iptos", SRTO_IPTOS},
+    {"oheadbw", SRTO_OHEADBW, 5, 100},
+    {"mss", SRTO_MSS, 76, kLargestDatagram},
+    {"ffs", SRTO_FC, 32},
+    {"ipttl", SRTO_IPTTL, 1, 255},
+    {"iptos", SRTO_IPTOS, 0, 255},
     {"tlpktdrop", SRTO_TLPKTDROP},
     {"nakreport", SRTO_NAKREPORT},
     {"tsbpd", SRTO_TSBPDMODE},
-    {"payload_size", SRTO_PAYLOADSIZE},
-    {"pkt_size", SRTO_PAYLOADSIZE},
-    {"sndbuf", SRTO_SNDBUF},
-    {"rcvbuf", SRTO_RCVBUF},
+    {"payload_size", SRTO_PAYLOADSIZE, 0, kLargestDatagram - kHeaderBytes},
+    {"pkt_size", SRTO_PAYLOADSIZE, 0, kLargestDatagram - kHeaderBytes},
+    {"sndbuf", SRTO_SNDBUF, kLargestDatagram},
+    {"rcvbuf", SRTO_RCVBUF, 1},
     {"send_buffer_size", SRTO_UDP_SNDBUF},
     {"recv_buffer_size", SRTO_UDP_RCVBUF},
     {"lossmaxttl", SRTO_LOSSMAXTTL},
@@ -79,9 +88,25 @@ void read_option(SrtUrl& url, const std::string& name, const std::string& value)
     const auto number = number_in<std::int64_t>(value);
     if (!number) throw std::invalid_argument(fmt::format("its {} must be a whole number", name));
     url.numbers[known->option] = *number < 0 ? *number : *number / known->divisor;
+    if (*number >= 0 && (*number < known->least || *number > known->most)) {
+      url.mistakes.push_back(*number < known->least
+                                 ? fmt::format("its {} must be at least {}", name, known->least)
+                                 : fmt::format("its {} must be at most {}", name, known->most));
+    }
   } else {
     url.unknown.push_back(name);
   }
+}
+
+void check_keys(SrtUrl& url) {
+  constexpr std::int64_t kUsualRefreshRate = 1 << 24;
+  const auto number = [&](SRT_SOCKOPT option, std::int64_t usual) {
+    return url.numbers.contains(option) && url.numbers.at(option) > 0 ? url.numbers.at(option) : usual;
+  };
+  if (const std::int64_t bytes = number(SRTO_PBKEYLEN, 16); bytes != 16 && bytes != 24 && bytes != 32)
+    url.mistakes.emplace_back("its pbkeylen is in bytes, and must be 16, 24 or 32");
+  if (number(SRTO_KMPREANNOUNCE, 0) > (number(SRTO_KMREFRESHRATE, kUsualRefreshRate) - 1) / 2)
+    url.mistakes.emplace_back("its kmpreannounce must be under half of its kmrefreshrate");
 }
 
 }  // namespace
@@ -110,14 +135,17 @@ SrtUrl SrtUrl::parse(std::string_view text) {
     std::ranges::replace(option, '+', ' ');
     read_option(url, option.substr(0, equals), option.substr(equals + 1));
   }
+  check_keys(url);
   require(!url.host.empty() || url.mode == Mode::kListener, "only a listener may leave its host out");
   if (url.host.empty()) url.host = "0.0.0.0";
   return url;
 }
 
 std::optional<Address> SrtUrl::listen() const {
-  std::optional<Address> address = mode == Mode::kListener ? Address::parse_ip(host) : std::nullopt;
-  if (address) address->port = port;
+  if (mode == Mode::kCaller) return std::nullopt;
+  std::optional<Address> address = Address::parse_ip(host);
+  if (mode == Mode::kRendezvous || !address) address = Address{.v6 = address && address->v6};
+  address->port = port;
   return address;
 }
 

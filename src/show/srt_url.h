@@ -23,6 +23,8 @@ struct SrtUrl {
   std::string stream_id;
   std::map<int, std::int64_t> numbers;  ///< By libsrt's option, and in its units.
   std::vector<std::string> unknown;     ///< The names of options that mean nothing here.
+  /// Values that SRT refuses. `check` names them, and a version that is in force is read in spite of them.
+  std::vector<std::string> mistakes;
 
   /// Throws std::invalid_argument. Its cause never quotes the text, which may hold a passphrase.
   static SrtUrl parse(std::string_view text);
@@ -30,7 +32,7 @@ struct SrtUrl {
   void set_passphrase(std::string text);
   /// Host and port, which is all that may be logged.
   std::string place() const;
-  /// What a listener binds. Empty for any other, or if its host is a name.
+  /// Where it is called. Empty for a caller, and a wildcard stands for a name.
   std::optional<Address> listen() const;
 };
 

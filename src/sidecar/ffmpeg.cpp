@@ -14,11 +14,16 @@ constexpr Duration kLookEvery = 50ms;
 constexpr Duration kTimeToFinish = 300ms;
 constexpr std::size_t kReadBytes = 1 << 16;
 
+Child::Wiring wiring(int input, int output, const Confinement* confinement) {
+  return {.streams = {input, output, -1},
+          .prepare = [confinement] { return confinement == nullptr || confinement->enter(); }};
+}
+
 }  // namespace
 
-std::string list_codecs() {
+std::string list_codecs(const Confinement* confinement) {
   ChildPipe pipe(SOCK_STREAM);
-  Child ffmpeg(Child::Wiring{{-1, pipe.far.get(), -1}}, {"ffmpeg", "-hide_banner", "-codecs"});
+  Child ffmpeg(wiring(-1, pipe.far.get(), confinement), {"ffmpeg", "-hide_banner", "-codecs"});
   pipe.far = {};
   std::string codecs;
   std::string part(kReadBytes, '\0');
@@ -37,8 +42,8 @@ bool has_line(const std::string& codecs, std::string_view start, std::string_vie
   return false;
 }
 
-Ffmpeg::Ffmpeg(const std::vector<std::string>& command, Sink sink)
-    : ffmpeg_(Child::Wiring{{pipe_.far.get(), sink ? pipe_.far.get() : -1, -1}}, command) {
+Ffmpeg::Ffmpeg(const std::vector<std::string>& command, Sink sink, const Confinement* confinement)
+    : ffmpeg_(wiring(pipe_.far.get(), sink ? pipe_.far.get() : -1, confinement), command) {
   pipe_.far = {};
   if (sink) reader_ = std::jthread([this, sink = std::move(sink)] { read(sink); });
 }

@@ -6,12 +6,13 @@
 
 #include "io/child.h"
 #include "io/child_pipe.h"
+#include "sidecar/confinement.h"
 #include "wire/bytes.h"
 
 namespace framelock::sidecar {
 
 /// What `ffmpeg -codecs` prints. Throws InputError if there is no ffmpeg.
-std::string list_codecs();
+std::string list_codecs(const Confinement* confinement = nullptr);
 /// Whether one of those lines has that start and that word.
 bool has_line(const std::string& codecs, std::string_view start, std::string_view word);
 
@@ -24,7 +25,7 @@ class Ffmpeg {
   using Sink = std::function<std::size_t(Bytes)>;
 
   /// With no sink, its output is this process's.
-  Ffmpeg(const std::vector<std::string>& command, Sink sink);
+  Ffmpeg(const std::vector<std::string>& command, Sink sink, const Confinement* confinement = nullptr);
   ~Ffmpeg();
 
   /// Waits until ffmpeg has read it. Throws std::runtime_error if ffmpeg has ended or hung.

@@ -6,8 +6,8 @@ namespace framelock::sidecar {
 namespace {
 
 std::vector<std::string> command_of(const Output& output, const HandOff& hand_off) {
-  std::vector<std::string> command{"framelock", "hand-off", "--supervised", "--listen",
-                                   hand_off.listen.ip_string()};
+  // It takes every leg in its SDP file, so that its command stays the same when a twin comes or goes.
+  std::vector<std::string> command{"framelock", "hand-off", "--supervised", "--listen", "0.0.0.0"};
   const auto add = [&](std::initializer_list<std::string> words) { command.insert(command.end(), words); };
   add({"--output=" + output.first_name, "--video", hand_off.is_untouched ? "jpeg-xs" : "h264"});
   if (!hand_off.is_untouched) add({"--video-rate", fmt::format("{:.0f}k", hand_off.mbps * 1000)});
@@ -34,7 +34,6 @@ std::vector<std::string> command_of(const Show& show, const Camera& camera, cons
 std::vector<std::string> command_of(const Output& output, const RecorderConfig& recorder) {
   return {"framelock",
           "record",
-          "--listen=" + recorder.listen.ip_string(),
           "--output=" + output.first_name,
           "--source=" + recorder.source,
           fmt::format("--file-minutes={}", recorder.file_length / 1min),

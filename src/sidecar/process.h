@@ -5,6 +5,7 @@
 #include "io/child.h"
 #include "io/descriptor.h"
 #include "node/status.h"
+#include "time/timebase.h"
 
 namespace framelock::sidecar {
 
@@ -12,6 +13,8 @@ namespace framelock::sidecar {
 void join_supervisor();
 /// Likewise: it must call this at least once a second. It never waits.
 void tell_supervisor(const Status& status);
+/// Likewise: the show time that its node has last told it, if there is news. It never waits.
+std::optional<Timebase> hear_supervisor();
 
 class Process {
  public:
@@ -29,6 +32,7 @@ class Process {
 
   /// Starts it, hears it and restarts it, without waiting for anything. Adds how it is to `status`.
   void poll(MonoTime now, const std::string& name, Status& status);
+  void tell(const Timebase& timebase) const;
   bool has_begun() const { return child_ || restarts_ > 0; }
   /// In place of `poll`, once it is no longer wanted. True when it has ended, or has outlasted being killed.
   bool retire(MonoTime now);

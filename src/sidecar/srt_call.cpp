@@ -1,6 +1,6 @@
 #include "sidecar/srt_call.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netdb.h>
 #include <srt/srt.h>
 
@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kLookEvery = 10ms;
 /// Over 4 s at 300 Mbit/s, where libsrt's own default holds 0.3 s. Memory is taken only as it is needed.
 constexpr int kMostUnconfirmedPackets = 1 << 17;
+/// libsrt's own cap is 1 Gbit/s, which an untouched output can pass.
+constexpr std::int64_t kMostBytesPerSecond = 100'000'000'000 / 8;
 constexpr int kKernelBufferBytes = 4 << 20;
 
 void check(int result, const std::string& what) {
@@ -38,11 +40,14 @@ void set(SRTSOCKET socket, SRT_SOCKOPT option, const Value& value) {
   }
 }
 
-void set_options(SRTSOCKET socket, const SrtUrl& url) {
+void set_options(SRTSOCKET socket, const SrtUrl& url, SrtCall::Side side) {
   set(socket, SRTO_RCVSYN, false);
   set(socket, SRTO_SNDSYN, false);
   set(socket, SRTO_FC, kMostUnconfirmedPackets);
-  set(socket, SRTO_SNDBUF, kMostUnconfirmedPackets * SRT_LIVE_MAX_PLSIZE);
+  const bool sends = side == SrtCall::Side::kSender;
+  set(socket, SRTO_SENDER, sends);  // Before SRT 1.3, only the sender offers the latency and the key.
+  set(socket, sends ? SRTO_SNDBUF : SRTO_RCVBUF, kMostUnconfirmedPackets * SRT_LIVE_MAX_PLSIZE);
+  set(socket, SRTO_MAXBW, kMostBytesPerSecond);
   set(socket, SRTO_UDP_SNDBUF, kKernelBufferBytes);
   if (!url.passphrase.empty()) set(socket, SRTO_PASSPHRASE, url.passphrase);
   if (!url.stream_id.empty()) set(socket, SRTO_STREAMID, url.stream_id);
@@ -110,29 +115,43 @@ SrtCall::Socket::~Socket() {
   if (id != SRT_INVALID_SOCK) srt_close(id);
 }
 
-SrtCall::SrtCall(const SrtUrl& url, const std::function<void()>& keep_waiting) : peer_(url.place()) {
-  const Addresses address = look_up(url);
-  check(socket_.id = srt_create_socket(), "cannot make an SRT socket");
-  set_options(socket_.id, url);
-  if (address->ai_family == AF_INET6) set(socket_.id, SRTO_IPV6ONLY, 0);
-  if (url.mode == SrtUrl::Mode::kListener) {
-    Socket listener;
-    std::swap(listener.id, socket_.id);
-    check(srt_bind(listener.id, address->ai_addr, static_cast<int>(address->ai_addrlen)),
-          "cannot listen on " + peer_);
-    check(srt_listen(listener.id, 1), "cannot listen on " + peer_);
-    sockaddr_storage caller{};
-    int length = sizeof caller;
-    while ((socket_.id = srt_accept(listener.id, reinterpret_cast<sockaddr*>(&caller), &length)) ==
-           SRT_INVALID_SOCK)
-      rest(keep_waiting);
-    peer_ = from_sockaddr(caller).to_string();
-  } else {
-    call(socket_.id, url, *address, keep_waiting);
+SrtCall::SrtCall(const SrtUrl& url, Side side, const std::function<void()>& keep_waiting)
+    : peer_(url.place()) {
+  const Addresses addresses = look_up(url);
+  std::vector<std::string> causes = url.mistakes;
+  for (const addrinfo* address = addresses.get(); socket_.id == SRT_INVALID_SOCK;
+       address = address->ai_next) {
+    if (address == nullptr) throw std::runtime_error(fmt::format("{}", fmt::join(causes, "; ")));
+    try {
+      connect(url, side, *address, keep_waiting);
+    } catch (const std::runtime_error& error) {
+      if (std::ranges::count(causes, error.what()) == 0) causes.emplace_back(error.what());
+    }
+    keep_waiting();
   }
-  keep_waiting();
   const auto size = url.numbers.find(SRTO_PAYLOADSIZE);
   packet_bytes_ = size != url.numbers.end() && size->second > 0 ? size->second : SRT_LIVE_DEF_PLSIZE;
+}
+
+void SrtCall::connect(const SrtUrl& url, Side side, const addrinfo& address,
+                      const std::function<void()>& keep_waiting) {
+  Socket socket;
+  check(socket.id = srt_create_socket(), "cannot make an SRT socket");
+  set_options(socket.id, url, side);
+  if (address.ai_family == AF_INET6) set(socket.id, SRTO_IPV6ONLY, 0);
+  if (url.mode != SrtUrl::Mode::kListener) {
+    call(socket.id, url, address, keep_waiting);
+    return std::swap(socket.id, socket_.id);
+  }
+  check(srt_bind(socket.id, address.ai_addr, static_cast<int>(address.ai_addrlen)),
+        "cannot listen on " + peer_);
+  check(srt_listen(socket.id, 1), "cannot listen on " + peer_);
+  sockaddr_storage caller{};
+  int length = sizeof caller;
+  while ((socket_.id = srt_accept(socket.id, reinterpret_cast<sockaddr*>(&caller), &length)) ==
+         SRT_INVALID_SOCK)
+    rest(keep_waiting);
+  peer_ = from_sockaddr(caller).to_string();
 }
 
 bool SrtCall::is_up() const { return srt_getsockstate(socket_.id) == SRTS_CONNECTED; }
@@ -146,7 +165,8 @@ SrtCall::Counts SrtCall::counts() const {
   SRT_TRACEBSTATS all{};
   srt_bstats(socket_.id, &all, 0);
   return {static_cast<std::int64_t>(all.byteSentTotal), all.pktRetransTotal,
-          all.pktSndDropTotal + all.pktRcvDropTotal, std::chrono::duration_cast<Duration>(all.msRTT * 1ms)};
+          all.pktSndDropTotal + all.pktRcvDropTotal, std::chrono::duration_cast<Duration>(all.msRTT * 1ms),
+          all.msSndTsbPdDelay * 1ms};
 }
 
 void SrtCall::receive(Buffer& bytes) const {
@@ -158,13 +178,13 @@ void SrtCall::receive(Buffer& bytes) const {
     bytes.insert(bytes.end(), packet.begin(), packet.begin() + size);
 }
 
-std::unique_ptr<SrtCall> make_call(SrtUrl url, const std::filesystem::path& passphrase_file,
-                                   const std::stop_token& stop,
+std::unique_ptr<SrtCall> make_call(SrtUrl url, SrtCall::Side side,
+                                   const std::filesystem::path& passphrase_file, const std::stop_token& stop,
                                    const std::function<void(std::string)>& say) try {
   if (!passphrase_file.empty()) url.set_passphrase(first_line_of(passphrase_file));
   if (url.mode == SrtUrl::Mode::kListener)
     say(fmt::format("nobody {}calls {}", url.passphrase.empty() ? "" : "with its passphrase ", url.place()));
-  return std::make_unique<SrtCall>(url, [&] {
+  return std::make_unique<SrtCall>(url, side, [&] {
     if (stop.stop_requested()) throw std::runtime_error("it was told to stop");
     if (!passphrase_file.empty() && first_line_of(passphrase_file) != url.passphrase)
       throw std::runtime_error("its passphrase has just been changed");

@@ -10,7 +10,8 @@ constexpr std::array kKindNames{"hand_off", "srt_in", "record"};
 
 class Keeper final : public rtp::ServiceLoop {
  public:
-  using ServiceLoop::ServiceLoop;
+  Keeper(const rtp::Setup& setup, rtp::Service& service, const Latest<Timebase>& timebase)
+      : ServiceLoop(setup, service), timebase_(timebase) {}
   ~Keeper() override {
     for (auto& [command, process] : processes_) retiring_.push_back(std::move(process));
     stop_all(std::move(retiring_));
@@ -40,6 +41,8 @@ class Keeper final : public rtp::ServiceLoop {
       const std::size_t first = status.metrics.size();
       const std::size_t first_alarm = status.alarms.size();
       process.poll(now, job.name, status);
+      if (const auto timebase = timebase_.get(); job.kind == Job::Kind::kRecorder && timebase->locked)
+        process.tell(*timebase);
       // A decoder that is down is a fault of its camera, and not of an output.
       for (Alarm& alarm : std::span(status.alarms).subspan(first_alarm)) {
         if (job.kind == Job::Kind::kInput && alarm.kind == "sidecar_down") alarm.kind = "srt_undecoded";
@@ -49,6 +52,7 @@ class Keeper final : public rtp::ServiceLoop {
     }
   }
 
+  const Latest<Timebase>& timebase_;
   std::vector<Job> jobs_;
   std::map<std::vector<std::string>, std::unique_ptr<Process>> processes_;  ///< By command.
   std::vector<std::unique_ptr<Process>> retiring_;
@@ -56,9 +60,9 @@ class Keeper final : public rtp::ServiceLoop {
 
 }  // namespace
 
-Supervisor::Supervisor(const rtp::Setup& setup)
+Supervisor::Supervisor(const rtp::Setup& setup, const Latest<Timebase>& timebase)
     : Service(setup, [](const Show& /*show*/, Id /*node*/) { return std::vector<Load>{}; }) {
-  start<Keeper>("supervisor", rtp::Priority::kBackground, 1, setup);
+  start<Keeper>("supervisor", rtp::Priority::kBackground, 1, setup, timebase);
 }
 
 }  // namespace framelock::sidecar

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rtp/service.h"
+#include "time/timebase.h"
 
 namespace framelock::sidecar {
 
@@ -8,7 +9,7 @@ namespace framelock::sidecar {
 /// leaves a process alone unless its command has changed.
 class Supervisor : public rtp::Service {
  public:
-  explicit Supervisor(const rtp::Setup& setup);
+  Supervisor(const rtp::Setup& setup, const Latest<Timebase>& timebase);
 };
 
 }  // namespace framelock::sidecar

@@ -32,6 +32,8 @@ Buffer as_fabric_jpeg(const VideoFormat& format, Bytes file) {
   return picture;
 }
 
+std::int64_t samples_of(Passage passage) { return rtp::samples_of(rtp::span_of(passage.offset)); }
+
 /// It is told the times at which it was due, since to be late does less harm here than to drop a frame.
 void catch_up(auto& output, MonoTime& due, MonoTime now) {
   while (due <= now) due = output.poll(due);
@@ -47,49 +49,32 @@ Player::Player(const Target& target, const rtp::Output::Send& send)
   if (target.sound)
     sound_.emplace("sound", target.sound_to, target.rate, send, *target.sound,
                    target.sound->channels <= 8 ? 48 : 6);
+  restart();
 }
 
-/// AVI is chunks, each with four letters, a length, and padding to an even size. Those in lists are read in
-/// turn.
-std::size_t Player::read(MonoTime now, Bytes avi) {
-  constexpr std::size_t kHeadBytes = 8;
-  std::size_t used = 0;
-  while (avi.size() - used >= kHeadBytes) {
-    const std::string name(&avi[used], &avi[used + 4]);
-    const std::size_t length =
-        name == "RIFF" || name == "LIST" ? 4 : boost::endian::load_little_u32(&avi[used + 4]);
-    if (avi.size() - used < kHeadBytes + length + length % 2) break;
-    if (name.starts_with("00d")) add_picture(now, avi.subspan(used + kHeadBytes, length));
-    if (name == "01wb" && sound_) add_sound(now, avi.subspan(used + kHeadBytes, length));
-    used += kHeadBytes + length + length % 2;
-  }
-  return used;
-}
-
-void Player::add_picture(MonoTime now, Bytes picture) {
-  run_.needed_origin = std::max(run_.needed_origin, now - time_of(run_.picture_count++));
-  run_.pictures.push_back(target_.picture.encoding == Encoding::kJpeg
-                              ? as_fabric_jpeg(target_.picture, picture)
-                              : Buffer(picture.begin(), picture.end()));
-  if (std::ssize(run_.pictures) > target_.rate.frames_in(2 * kLongestWait)) run_.pictures.pop_front();
+void Player::add_picture(MonoTime now, FrameNumber frame, Passage passage, Bytes picture) {
+  run_.needed_origin = std::max(run_.needed_origin, now - time_of(frame));
+  run_.pictures.push_back({frame, passage,
+                           target_.picture.encoding == Encoding::kJpeg
+                               ? as_fabric_jpeg(target_.picture, picture)
+                               : Buffer(picture.begin(), picture.end())});
+  if (std::ssize(run_.pictures) > target_.rate.frames_in(2 * kLongestWait + run_.sound_lag))
+    run_.pictures.pop_front();
   if (!run_.window_ends) run_.window_ends = now + kWindow;
   if (now >= *run_.window_ends) steer(now);
 }
 
-void Player::add_sound(MonoTime now, Bytes samples) {
-  const SoundFormat format = target_.sound.value();
-  // A frame needs its last sample at its start.
-  const Duration time = rtp::span_of(run_.sample_count, kSampleRate) - target_.rate.period();
-  if (time + kLongestWait > time_of(run_.picture_count))
-    run_.needed_origin = std::max(run_.needed_origin, now - time);
-  const std::size_t count = samples.size() / format.sample_bytes();
-  for (std::size_t word = 0; word < count * format.channels; ++word) {
-    const Bytes bytes = samples.subspan(word * format.word_bytes(), format.word_bytes());
-    run_.sound.insert(run_.sound.end(), bytes.rbegin(), bytes.rend());
-  }
-  run_.sample_count += static_cast<std::int64_t>(count);
-  const auto most = static_cast<std::ptrdiff_t>(rtp::samples_of(2 * kLongestWait) * format.sample_bytes());
-  if (std::ssize(run_.sound) > most) run_.sound.erase(run_.sound.begin(), run_.sound.end() - most);
+void Player::add_sound(std::int64_t sample, Passage passage, Bytes samples) {
+  run_.sound.add(sample - samples_of(passage), passage.lap, samples);
+}
+
+void Player::expect_sound(MonoTime now, Duration time, Duration lag) {
+  // A frame needs its last sample at its start, and a decoder may keep its last block until the next comes.
+  constexpr Duration kLongestBlock = 32ms;
+  run_.sound_lag = lag + target_.rate.period() + kLongestBlock;
+  const MonoTime needed = now + run_.sound_lag - time;
+  run_.needed_origin = std::max(run_.needed_origin, needed);
+  if (run_.origin && needed > *run_.origin) move_origin(now, needed + kMargin);
 }
 
 /// Once in each window.
@@ -99,7 +84,8 @@ void Player::steer(MonoTime now) {
   if (!run_.origin) {
     // ffmpeg begins with all that it has read to learn the stream. Until that has passed, the newest frame is
     // far earlier than the window's first.
-    if (wanted + time_of(run_.picture_count) - now < kLongestWait + kMargin) move_origin(now, wanted);
+    if (wanted + time_of(run_.pictures.back().frame) - now < kLongestWait + kMargin + run_.sound_lag)
+      move_origin(now, wanted);
   } else if (wanted < *run_.origin - kMostExcess) {
     move_origin(now, wanted);
   } else {
@@ -118,7 +104,7 @@ void Player::move_origin(MonoTime now, MonoTime origin) {
   if (!zero_) zero_ = origin - 1h;
   run_.first_number = frame_from(origin);
   run_.origin = *zero_ + time_of(run_.first_number);
-  run_.next = std::max(run_.next, frame_from(now + 1ms) - run_.first_number);
+  run_.next_sound = run_.next = std::max(run_.next, frame_from(now + 1ms) - run_.first_number);
   run_.slew = {};
 }
 
@@ -126,35 +112,42 @@ MonoTime Player::poll(MonoTime now) {
   for (;;) {
     catch_up(pictures_, pictures_due_, now);
     if (sound_) catch_up(*sound_, sound_due_, now);
-    if (!run_.origin || run_.next >= run_.picture_count || pictures_due_ != kNever) break;
-    const MonoTime start = *run_.origin + time_of(run_.next);
-    if (start > now) return std::min(start, sound_due_);
-    now - start > kMargin ? move_origin(now, now - time_of(run_.next) + kMargin) : play(start);
+    const MonoTime due = std::min(pictures_due_, sound_due_);
+    if (!run_.origin) return due;
+    while (!run_.pictures.empty() && run_.pictures.front().frame < run_.next) run_.pictures.pop_front();
+    const MonoTime picture_at = run_.pictures.empty() || pictures_due_ != kNever
+                                    ? kNever
+                                    : *run_.origin + time_of(run_.pictures.front().frame);
+    const MonoTime sound_at = sound_ ? *run_.origin + time_of(run_.next_sound) : kNever;
+    if (std::min(picture_at, sound_at) > now) return std::min({due, picture_at, sound_at});
+    if (picture_at < now - kMargin) {
+      move_origin(now, now - time_of(run_.pictures.front().frame) + kMargin);
+    } else if (sound_at < now - kMargin) {
+      ++run_.next_sound;
+    } else {
+      picture_at <= sound_at ? play_picture(picture_at) : play_sound(sound_at);
+    }
   }
-  return std::min(pictures_due_, sound_due_);
 }
 
-void Player::play(MonoTime start) {
-  const Rate rate = target_.rate;
-  const FrameNumber number = run_.first_number + run_.next;
-  const std::int64_t waiting = run_.picture_count - run_.next++;
+void Player::play_picture(MonoTime start) {
+  const Decoded& picture = run_.pictures.front();
+  run_.next = picture.frame + 1;
+  run_.passage = picture.passage;
   run_.origin.value() += run_.slew;
   zero_.value() += run_.slew;
-  if (waiting > std::ssize(run_.pictures)) return;
-  run_.pictures.erase(run_.pictures.begin(), run_.pictures.end() - waiting);
-  pictures_.play(start, number, false, std::array{Bytes(run_.pictures.front())});
+  pictures_.play(start, run_.first_number + picture.frame, false, std::array{Bytes(picture.bytes)});
   pictures_due_ = start;
   ++frames_;
+}
 
-  if (!sound_) return;
-  const auto sample_bytes = static_cast<std::int64_t>(target_.sound.value().sample_bytes());
-  const auto bytes_from = [&](FrameNumber frame) {
-    return (run_.sample_count - first_sample(rate, frame) + first_sample(rate, run_.first_number)) *
-           sample_bytes;
-  };
-  if (bytes_from(number) > std::ssize(run_.sound) || bytes_from(number + 1) < 0) return;
-  sound_->play(start, number,
-               Buffer(run_.sound.end() - bytes_from(number), run_.sound.end() - bytes_from(number + 1)));
+void Player::play_sound(MonoTime start) {
+  const FrameNumber number = run_.first_number + run_.next_sound++;
+  const std::int64_t shift = first_sample(target_.rate, run_.first_number) + samples_of(run_.passage);
+  const Buffer samples = run_.sound.take(first_sample(target_.rate, number) - shift,
+                                         first_sample(target_.rate, number + 1) - shift, run_.passage.lap);
+  if (samples.empty()) return;
+  sound_.value().play(start, number, samples);
   sound_due_ = std::min(sound_due_, start);
 }
 

@@ -1,11 +1,14 @@
-// Plays what ffmpeg has decoded, which comes in bursts, as the even RTP of a camera that runs free. Picture
-// and sound are played by one clock, so they stay in step whatever is skipped or waited for.
+// Plays what ffmpeg has decoded, which comes in bursts, as the even RTP of a camera that runs free. Each
+// picture goes with the sound that has its timestamps, so they stay in step whatever is skipped or waited
+// for.
 #pragma once
 
 #include <deque>
 
 #include "rtp/level_output.h"
 #include "srt_in/conform.h"
+#include "srt_in/even_time.h"
+#include "srt_in/sound_store.h"
 
 namespace framelock::srt_in {
 
@@ -17,40 +20,48 @@ class Player {
   /// It skips ahead once it is this much later than it need be. Less is made up for by its pace.
   static constexpr Duration kMostExcess = 150ms;
   static constexpr double kMostSlew = 200e-6;
-  /// A sound that is further behind the picture is not waited for, and no more than twice this is kept.
+  /// Beside its sound's lag, a picture is not held for longer at the start, or for twice as long later.
   static constexpr Duration kLongestWait = 1s;
 
   Player(const Target& target, const rtp::Output::Send& send);
 
-  /// For each new run of ffmpeg.
-  void restart() { run_ = {}; }
-  /// Takes ffmpeg's output so far, and returns how much of it it has used up.
-  std::size_t read(MonoTime now, Bytes avi);
+  /// For each new call.
+  void restart() { run_ = {SoundStore(target_.sound.value_or(SoundFormat{}))}; }
+  // As ffmpeg makes them, each in its track's even time.
+  void add_picture(MonoTime now, FrameNumber frame, Passage passage, Bytes picture);
+  void add_sound(std::int64_t sample, Passage passage, Bytes samples);
+  /// The picture of that even time has just come, still coded, and its sound is to come within `lag`.
+  void expect_sound(MonoTime now, Duration time, Duration lag);
   /// Returns when it is next due.
   MonoTime poll(MonoTime now);
 
   std::uint64_t frames() const { return frames_; }
 
  private:
-  /// Frames and samples are counted from the run's start.
+  struct Decoded {
+    FrameNumber frame = 0;
+    Passage passage;
+    Buffer bytes;
+  };
+  /// Frames are counted in the picture's even time.
   struct Run {
-    std::deque<Buffer> pictures;  ///< The last that have come.
-    std::int64_t picture_count = 0;
-    std::deque<std::uint8_t> sound;
-    std::int64_t sample_count = 0;
+    SoundStore sound;
+    std::deque<Decoded> pictures;
+    Passage passage;  ///< Of the last that was played. The sound goes on by it if pictures stop.
+    Duration sound_lag{};
     std::optional<MonoTime> window_ends;
     MonoTime needed_origin = MonoTime::min();  ///< For all that has come in this window to be in time.
     std::optional<MonoTime> origin;            ///< When frame 0 would be played.
     Duration slew{};                           ///< Added to that with each frame.
     FrameNumber first_number = 0;              ///< Frame 0's, in RTP.
-    std::int64_t next = 0;
+    FrameNumber next = 0;
+    FrameNumber next_sound = 0;
   };
 
-  void add_picture(MonoTime now, Bytes picture);
-  void add_sound(MonoTime now, Bytes samples);
   void steer(MonoTime now);
   void move_origin(MonoTime now, MonoTime origin);
-  void play(MonoTime start);
+  void play_picture(MonoTime start);
+  void play_sound(MonoTime start);
   Duration time_of(std::int64_t frame) const { return target_.rate.capture(frame).time_since_epoch(); }
 
   Target target_;
@@ -59,7 +70,7 @@ class Player {
   MonoTime pictures_due_ = kNever;
   MonoTime sound_due_ = kNever;
   std::optional<MonoTime> zero_;  ///< When RTP's frame 0 would have been played.
-  Run run_;
+  Run run_{SoundStore({})};
   std::uint64_t frames_ = 0;
 };
 

@@ -19,13 +19,14 @@ class LivePassphrase : public testing::Test {
       std::vector<std::unique_ptr<SrtCall>> calls;
       const auto say = [this](const std::string& words) { waits_ += words.starts_with("nobody") ? 1 : 0; };
       while (!stop.stop_requested())
-        calls.push_back(make_call(url("mode=listener&" + options), scratch_ / "listener", stop, say));
+        calls.push_back(make_call(url("mode=listener&" + options), SrtCall::Side::kTaker,
+                                  scratch_ / "listener", stop, say));
     });
     ASSERT_TRUE(eventually([this] { return waits_ == 1; }));
   }
 
   static bool gets_in(const std::string& options) {
-    const auto call = make_call(url(options), {}, {}, [](const auto&) {});
+    const auto call = make_call(url(options), SrtCall::Side::kSender, {}, {}, [](const auto&) {});
     return call != nullptr;
   }
 

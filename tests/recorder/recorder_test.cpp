@@ -158,8 +158,8 @@ TEST(Spooler, NeverWaitsForADiskThatHangsAndGoesOnAfterIt) {
     spooler.post({}, 0, {});
     EXPECT_TRUE(eventually([&] { return disk.has_begun.load(); }));
     for (FrameNumber frame = 1; frame < 153; ++frame) {
-      spooler.post({}, frame, {});
-      EXPECT_EQ(spooler.status({}, 0).alarms.size(), frame < 50 ? 0U : 1U);
+      spooler.post(MonoTime(frame * 20ms), frame, {});
+      EXPECT_EQ(spooler.status(MonoTime(frame * 20ms), 0).alarms.size(), frame < 50 ? 0U : 1U);
     }
     disk.is_mended = true;
     disk.is_mended.notify_all();

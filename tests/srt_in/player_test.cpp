@@ -13,8 +13,10 @@ class Playing : public testing::Test {
     for (const MonoTime end = now_ + span; now_ < end; now_ += 2ms) {
       captured_ += 0.1 * (1 + ppm * 1e-6);
       for (; !is_held_up && sent_ < captured_; ++sent_) {
-        send("00dc", sent_, target_.picture.raw_bytes());
-        for (int frame = sent_ - 14; sent_ % 15 == 14 && frame <= sent_; ++frame) send("01wb", frame, 1920);
+        player_.add_picture(now_, sent_, {}, marked(sent_, target_.picture.raw_bytes()));
+        for (int frame = sent_ - 14; sent_ % 15 == 14 && frame <= sent_; ++frame)
+          player_.add_sound(960L * frame, {}, marked(frame, 1920));
+        player_.expect_sound(now_, sent_ * 20ms, 14 * 20ms);
       }
       player_.poll(now_);
     }
@@ -35,20 +37,17 @@ class Playing : public testing::Test {
   std::vector<std::pair<int, int>> pictures_;  ///< Each one's number by its timestamp, and its mark.
 
  private:
-  void send(std::string_view name, int mark, std::size_t bytes) {
-    Buffer chunk(name.begin(), name.end());
-    chunk.resize(8 + bytes);
-    boost::endian::store_little_u32(&chunk[4], bytes);
-    for (std::size_t at = 8; at < chunk.size(); at += 2) boost::endian::store_little_u16(&chunk[at], mark);
-    ASSERT_EQ(player_.read(now_, Bytes(chunk).first(chunk.size() - 1)), 0U);
-    ASSERT_EQ(player_.read(now_, chunk), chunk.size());
+  static Buffer marked(int mark, std::size_t size) {
+    Buffer bytes;
+    while (bytes.size() < size) rtp::append_number<2>(bytes, mark);
+    return bytes;
   }
 
   bool note(const Batch& batch) {
     const rtp::Packet packet = rtp::Packet::parse(batch.bytes.first(batch.packet_bytes)).value();
     const Bytes word = packet.payload.last(2);
     if (batch.peer.port == 1) sounds_[static_cast<int>(packet.timestamp / 960)] = word[0] << 8 | word[1];
-    const std::pair picture(static_cast<int>(packet.timestamp / 1800), word[1] << 8 | word[0]);
+    const std::pair picture(static_cast<int>(packet.timestamp / 1800), word[0] << 8 | word[1]);
     if (batch.peer.port == 0 && (pictures_.empty() || pictures_.back() != picture))
       pictures_.push_back(picture);
     return true;
