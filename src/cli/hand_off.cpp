@@ -5,6 +5,7 @@
 #include "hand_off/courier.h"
 #include "hand_off/intake.h"
 #include "hand_off/sdp_file.h"
+#include "io/queued_log.h"
 #include "sidecar/process.h"
 
 namespace framelock {
@@ -111,6 +112,9 @@ void run_hand_off(const HandOffOptions& options) {
   if (options.is_supervised) sidecar::join_supervisor();
   const auto listen = Address::parse_ip(options.listen);
   if (!listen) throw InputError(fmt::format("--listen: {} is not an IP address", options.listen));
+  hold_signals();  // Before the log's thread, which would otherwise take them.
+  std::optional<QueuedLog> log;
+  if (!options.is_supervised) log.emplace("framelock");
   HandOffProcess(options, *listen).run();
 }
 

@@ -20,7 +20,7 @@ class MatroskaContainer final : public Container {
                   {"DATE_RECORDED", timecode.date()},
                   {"FIRST_FRAME", std::to_string(first)},
                   {"FRAME_RATE", streams.rate.to_string()},
-{"FORMAT", streams.layers.at(0).format.to_string()}};
+                  {"FORMAT", streams.layers.at(0).format.to_string()}};
   }
 
   std::string_view extension() const override { return "mkv"; }

@@ -93,11 +93,11 @@ std::vector<sock_filter> filter_of_calls() {
                                  kAllow,
                                  kRefuse});
   };
-  allow({SYS_read, SYS_readv, SYS_pread64, SYS_write, SYS_writev, SYS_lseek, SYS_close, SYS_close_range, SYS_dup, SYS_dup3,
-         SYS_pipe2, SYS_ppoll});
+  allow({SYS_read, SYS_readv, SYS_pread64, SYS_write, SYS_writev, SYS_lseek, SYS_close, SYS_close_range,
+         SYS_dup, SYS_dup3, SYS_pipe2, SYS_ppoll});
   allow({SYS_fstat, SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_faccessat2, SYS_readlinkat, SYS_getdents64,
          SYS_getcwd});
-  allow({SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise});
+  allow({SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_mlock, SYS_munlock});
   allow({SYS_futex, SYS_set_tid_address, SYS_set_robust_list, SYS_rseq, SYS_sched_yield,
          SYS_sched_getaffinity, SYS_execve, SYS_wait4, SYS_exit, SYS_exit_group});
   allow({SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_restart_syscall});

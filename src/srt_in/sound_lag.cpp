@@ -4,9 +4,18 @@
 
 namespace framelock::srt_in {
 
+void SoundLag::note_jump(Duration time, Duration step) {
+  doubt_ = std::max(time < settled_at_ ? doubt_ : 0s, std::chrono::abs(step));
+  settled_at_ = time + std::chrono::abs(last_) + 2 * kUsual;
+}
+
 void SoundLag::note(Duration time, Duration lag) {
   if (std::chrono::abs(lag) > (time < settled_at_ ? kUsual : kMost)) return;
-  if (time >= settled_at_) last_ = lag;
+  if (time < settled_at_) {
+    lag -= doubt_;
+  } else {
+    last_ = lag;
+  }
   const Duration held = held_.value_or(0s);
   if (lag <= held + kUsual) {
     long_since_.reset();

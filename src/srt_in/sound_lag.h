@@ -19,8 +19,8 @@ class SoundLag {
   static constexpr Duration kMemory = 30s;
 
   void note(Duration time, Duration lag);
-  /// Of either track's timestamps. Until the other's have followed, they cannot be compared.
-  void note_jump(Duration time) { settled_at_ = time + std::chrono::abs(last_) + 2 * kUsual; }
+  /// Of either track's timestamps. Until the other's have followed, a lag may be out by that `step`.
+  void note_jump(Duration time, Duration step);
   /// Empty until there has been sound.
   std::optional<Duration> value() const { return held_; }
 
@@ -28,6 +28,7 @@ class SoundLag {
   std::optional<Duration> held_;
   Duration last_{};
   Duration settled_at_{};
+  Duration doubt_{};  ///< The largest jump, until then.
   std::optional<Duration> long_since_;
   Duration needed_at_{};
   Duration most_since_{};  ///< Since then.

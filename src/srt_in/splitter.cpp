@@ -132,7 +132,7 @@ std::int64_t Splitter::offset_for(TrackKind kind, std::int64_t decoded, std::int
   }
   if (jumps) {
     time.jump(decoded, shown, kind == kPictureTrack ? picture_step_ : kLongestUnit);
-    lag_.note_jump(rtp::span_of(time_of(kPictureTrack).time()));
+    lag_.note_jump(rtp::span_of(time_of(kPictureTrack).time()), rtp::span_of(step));
   }
   return time.add(decoded, shown);
 }

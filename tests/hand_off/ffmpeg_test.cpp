@@ -35,8 +35,8 @@ class ReadByFfmpeg : public testing::Test {
   }
 
   /// Encodes three frames of that picture into far.ts.
-  void encode(const VideoFormat& format, const Picture& picture) const {
-    const Streams streams{.layers = {{format}}};
+  void encode(const VideoFormat& format, const Picture& picture, Rate rate = {}) const {
+    const Streams streams{rate, {{format}}};
     Buffer all = matroska_header(streams);
     for (Buffer bytes; const int frame : {1, 2, 3}) {
       write_matroska(streams, {frame * period_of(streams.rate), {std::make_shared<Picture>(picture)}}, bytes);
@@ -141,6 +141,23 @@ TEST(Tr07, ACutToAStillChangesNeitherTheRateNorTheProgramMap) {
                 stream.end());
     EXPECT_EQ(rtp::load<4>(stream, 6) * 2, clock);
   }
+}
+
+TEST(Tr07, ALeapOfTheClockIsFlagged) {
+  const VideoFormat format = VideoFormat::parse("jpeg-xs 320x180 4:2:2 10-bit");
+  const auto picture = std::make_shared<Picture>(1, rtp::black_picture(format));
+  Tr07Muxer muxer({.layers = {{format}}});
+  for (const int frame : {1, 2, 103, 104})
+    EXPECT_EQ(muxer.write({frame * period_of({}), {picture}}).at(5), frame == 103 ? 0x90 : 0x10);
+}
+
+TEST_F(ReadByFfmpeg, TheRateAndTheShapeAreStated) {
+  const VideoFormat format = VideoFormat::parse("jpeg 720x480");
+  encode(format, {rtp::black_picture(format)}, {60'000, 1001});
+  EXPECT_THAT(probe("-show_entries stream=display_aspect_ratio far.ts"), HasSubstr("=4:3"));
+  const Buffer trace =
+      output_of("ffmpeg -i far.ts -c copy -bsf:v trace_headers -f null - 2>&1 | grep time_scale");
+  EXPECT_THAT(std::string(trace.begin(), trace.end()), HasSubstr("= 120000"));
 }
 
 TEST_F(ReadByFfmpeg, EveryRawFormatKeepsItsColourAndItsFields) {

@@ -75,14 +75,16 @@ class Framing : public testing::TestWithParam<std::pair<const char*, const char*
   const FrameNumber base_ = (std::int64_t{36'000} << 32) / 9'000 * rate_.frames / rate_.seconds / 10 - 20;
   std::vector<Frame> frames_;
   std::string sender_ = "out";
+  bool is_held_up_ = false;
   Framer framer_{
       {rate_, {{format_}}, {{kStereo}}}, "out", [this](Frame frame) { frames_.push_back(std::move(frame)); }};
 
  private:
   void deliver(MonoTime now) {
+    if (is_held_up_) return;
     for (; !packets_.empty() && packets_.begin()->first <= now; packets_.erase(packets_.begin())) {
       const auto& [stream, leg, bytes] = packets_.begin()->second;
-      framer_.receive(now, stream, leg, bytes);
+      framer_.receive(packets_.begin()->first, stream, leg, bytes);
     }
     framer_.poll(now);
   }
@@ -135,6 +137,16 @@ TEST_P(Framing, ItGoesOnInStepAfterABreakAndAfterAStepOfTheClock) {
   EXPECT_TRUE(has_all(178, 248));
   EXPECT_TRUE(std::ranges::is_sorted(frames_, {}, &Frame::time));
   EXPECT_LT(frames_.size(), 160U);
+  EXPECT_NEAR(framer_.missed_frames(), 100, 1);
+}
+
+TEST_P(Framing, WhatWaitedWhileItWasHeldUpIsKept) {
+  play(0, 200, [this](int frame, std::size_t stream, std::size_t leg) {
+    is_held_up_ = frame >= 30 && frame < 180;
+    return one_leg(frame, stream, leg);
+  });
+  EXPECT_TRUE(has_all(2, 198));
+  EXPECT_EQ(framer_.patched_frames() + framer_.missed_frames(), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, Framing,

@@ -1,6 +1,7 @@
 #include <srt/srt.h>
 
 #include "hand_off/streams.h"
+#include "plan/feeds.h"
 #include "rtp/sdp.h"
 #include "show/shows.h"
 #include "show/srt_url.h"
@@ -91,6 +92,24 @@ TEST(HandOffInTheShowFile, MistakesAreNamedAndNoPassphraseIsQuoted) {
     EXPECT_THAT(refusal([&, &file = text] { parse_show(file); }),
                 testing::AllOf(HasSubstr(cause), testing::Not(HasSubstr("sesame"))));
   }
+}
+
+TEST(HandOffInTheShowFile, WhatCannotWorkIsStillReadAndCheckNamesIt) {
+  const auto mistakes_in = [](const std::string& text) {
+    Findings findings;
+    examine_feeds(*parse_show(text), findings);
+    return findings.mistakes;
+  };
+  const auto url = [](const std::string& option) {
+    return show_with(replaced(kKeys, "streamid", option + "&streamid"));
+  };
+  for (const std::string option : {"pbkeylen=128", "oheadbw=0", "pkt_size=1500", "ipttl=0", "ffs=8",
+                                   "mss=9000", "latency=70000000", "kmpreannounce=9000000"})
+    EXPECT_THAT(mistakes_in(url(option)),
+                ElementsAre(HasSubstr("world/out1/bbc: its " + option.substr(0, option.find('=')))));
+  EXPECT_THAT(mistakes_in(url("pbkeylen=32&oheadbw=-1&pkt_size=1456&maxbw=0")), testing::IsEmpty());
+  EXPECT_THAT(mistakes_in(replaced(show_with(kKeys), "\n", "\nvideo.fps = \"15\"\n")),
+              ElementsAre(HasSubstr("23 frames a second")));
 }
 
 TEST(SrtUrl, IsReadAsFfmpegReadsIt) {

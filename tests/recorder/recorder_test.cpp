@@ -108,6 +108,25 @@ TEST_F(Files, OfJpegXsAreTransportStreamsThatAreStampedWithTheTimeOfDay) {
   }
 }
 
+TEST_F(Files, OfInterlacedStandardDefinitionReachAnEditorAsTheyAired) {
+  const VideoFormat format = VideoFormat::parse("raw 720x576i 4:2:2 8-bit");
+  const Rate rate{25};
+  const auto picture = std::make_shared<const hand_off::Picture>(2, Buffer(format.field().raw_bytes(), 128));
+  const FrameNumber first = rate.frame_from(ShowTime(500'000h)) + 21;
+  Folder disk({rate, {{format}}}, {scratch / "v/cam", "v/cam", 1min});
+  for (FrameNumber count = 0; count < 3; ++count) disk.write(first + count, {.layers = {picture}});
+  disk.sync();
+  run_command({"ffmpeg", "-i", files().at(0), "-c:v", "prores", scratch / "edit.mov"});
+  const std::string told =
+      run_command({"ffprobe", "-v", "error", "-show_streams", scratch / "edit.mov"}).output;
+  for (const char* line : {"height=576", "display_aspect_ratio=4:3", "r_frame_rate=25/1", "field_order=t"})
+    EXPECT_THAT(told, HasSubstr(line));
+  EXPECT_THAT(told, HasSubstr("timecode=" + timecode_of(rate, first).label()));
+  // DocTypeVersion, MuxingApp, WritingApp and TrackUID.
+  for (const char* id : {"\x42\x87", "\x4d\x80", "WA", "\x73\xc5"})
+    EXPECT_TRUE(read_text_file(files().at(0)).find(id) < 300);
+}
+
 TEST_F(Files, OpenWithoutHavingBeenClosed) {
   Folder disk = folder();
   for (FrameNumber count = 0; count < 20; ++count) disk.write(start + count, frame_of(count));

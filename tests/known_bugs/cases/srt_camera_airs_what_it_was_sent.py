@@ -24,13 +24,14 @@ FORMAT, SOURCE = {
     "long-latency": (RAW, f"color=white:s=320x180 {H264} -muxrate 6M"),
 }[KIND]
 OPTIONS = "?latency=3000000&pkt_size=188" * (KIND == "long-latency")
+TEXT = srt_show(FORMAT, f"L24/48000/{CHANNELS}").replace("mbps = 10", "mbps = 1", KIND == "slate")
 
 
 def ends(tap):
     return [(when, packet) for when, packet in tap.packets[:] if packet[1] & 0x80 and not packet[0] & 0x10]
 
 
-with Nodes(srt_show(FORMAT, f"L24/48000/{CHANNELS}")) as show, Tap(MONITOR + 2 * (KIND == "sd")) as pictures, Listener(SOUND_OUT) as sound:
+with Nodes(TEXT) as show, Tap(MONITOR + 2 * (KIND == "sd")) as pictures, Listener(SOUND_OUT) as sound:
     show.bring_up("v", *HUB)
     wait_for(lambda: "srt_no_call v/cam0" in alarms(show), 20)
     show.spawn(f"ffmpeg -v error -re -f lavfi -i {SOURCE} -t 40 -f mpegts srt://{at(SRT_PORT)}{OPTIONS}".split(), "far.log")
@@ -44,7 +45,7 @@ with Nodes(srt_show(FORMAT, f"L24/48000/{CHANNELS}")) as show, Tap(MONITOR + 2 *
         corners = {packet[-1] for _, packet in ends(pictures)}
         expect("white fills the picture", corners, corners and min(corners) > 200)
     elif KIND == "sd":
-        row = subprocess.run([*"timeout 20 ffmpeg -v error -protocol_whitelist file,udp,rtp -analyzeduration 1 -i".split(), show.folder + "/sdp/h/receiver/p/out0.sdp",
+        row = subprocess.run([*"timeout 20 ffmpeg -v error -protocol_whitelist file,udp,rtp -analyzeduration 1 -i".split(), show.folder + "/out0.sdp",
                               *"-frames:v 1 -pix_fmt gray -f rawvideo -".split()], capture_output=True).stdout
         expect("white fills the picture", set(row), row and min(row) > 200)
     elif KIND == "slate":
