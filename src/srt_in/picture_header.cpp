@@ -193,13 +193,16 @@ PictureHeader read_picture_header(std::uint8_t type, Bytes start) {
   const bool is_hevc = type == kHevcType;
   PictureHeader header;
   if (!is_hevc && type != kH264Type) return {.has_slice = true};
-  for (auto code = std::ranges::search(start, kStartCode); code.end() != start.end();) {
-    const auto first = code.end();
+  const auto next_code = [&](Bytes::iterator from) {
+    return std::search(from, start.end(), kStartCode.begin(), kStartCode.end());
+  };
+  for (auto code = next_code(start.begin()); start.end() - code > std::ssize(kStartCode);) {
+    const auto first = code + std::ssize(kStartCode);
     const int kind = is_hevc ? *first >> 1 & 63 : *first & 31;
     header.has_slice = kind < (is_hevc ? 32 : 6);
     if (header.has_slice) break;
-    code = std::ranges::search(Bytes(first, start.end()), kStartCode);
-    const Bytes unit(first + std::min<std::ptrdiff_t>(is_hevc ? 2 : 1, code.begin() - first), code.begin());
+    code = next_code(first);
+    const Bytes unit(first + std::min<std::ptrdiff_t>(is_hevc ? 2 : 1, code - first), code);
     if (kind == kHevcMessages && says_top_field(UnitBits(unit))) header.is_top_field = true;
     if (kind != (is_hevc ? 33 : 7)) continue;
     UnitBits bits(unit);

@@ -15,7 +15,6 @@ namespace framelock::srt_in {
 namespace {
 
 namespace ts = sidecar::mpeg_ts;
-using testing::Each;
 using testing::SizeIs;
 
 const std::string kH264 = "-c:v libx264 -preset veryfast -g 25 -threads 1";
@@ -201,9 +200,9 @@ TEST_F(Decoding, OnlyHdThatStatesNoColourIsTakenForBt709) {
   for (const std::string& codec : {kH264, kH264 + " -flags +ildct -x264-params cqm=jvt", kHevc,
                                    kHevc + ":temporal-layers=1:scaling-list=default"}) {
     for (const auto& [words, luma] : {std::pair("-s 1280x720", 133),
-                                      {"-s 1280x720 -colorspace smpte170m", 155},
+                                      {"-s 1280x720 -vf setparams=colorspace=smpte170m", 155},
                                       {"-s 640x360", 155},
-                                      {"-s 640x360 -colorspace bt709", 133}}) {
+                                      {"-s 640x360 -vf setparams=colorspace=bt709", 133}}) {
       const Buffer stream =
           encode(fmt::format("color=s=320x180:d=0.2,lutyuv=u=63:y=133:v=52 {} -crf 5 {}", codec, words));
       EXPECT_NEAR(decode(stream)[kPictureTrack].at(0).second.at(1), luma, 3) << codec << words;
