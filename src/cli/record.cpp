@@ -29,6 +29,7 @@ bool record_until_changed(const RecordOptions& options, const sigset_t& signals)
   // The host's clock may be hours out, so the first frames wait until the receiver has told it show time.
   std::optional<Timebase> timebase;
   std::deque<hand_off::Frame> undated;
+  std::atomic<std::uint64_t> never_dated = 0;
   hand_off::Intake intake(sdp.streams(), options.output, {}, [&](hand_off::Frame frame) {
     if (const auto news = sidecar::hear_supervisor()) timebase = news;
     for (undated.push_back(std::move(frame)); timebase && !undated.empty(); undated.pop_front()) {
@@ -36,11 +37,14 @@ bool record_until_changed(const RecordOptions& options, const sigset_t& signals)
           recorder::frame_stamped(rate, undated.front().timestamp, timebase->show(clock.now()));
       spooler.post(clock.now(), number, std::move(undated.front()));
     }
+    for (; std::ssize(undated) > rate.frames_in(recorder::Spooler::kLongestQueue); ++never_dated)
+      undated.pop_front();
   });
   for (std::uint64_t watch = 0; sdp.has_same_formats(); ++watch) {
     intake.follow(sdp.streams());
     if (watch % kWatchesForEachReport == 0) {
-      Status status = spooler.status(clock.now(), intake.patched_frames(), intake.missed_frames());
+      Status status =
+          spooler.status(clock.now(), intake.patched_frames(), intake.missed_frames() + never_dated);
       status.add("record_free_bytes", {}, folder.free_bytes());
       sidecar::tell_supervisor(status);
     }

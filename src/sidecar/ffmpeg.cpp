@@ -30,7 +30,8 @@ std::string list_codecs(const Confinement* confinement) {
   for (ssize_t size = 0; (size = ::read(pipe.near.get(), part.data(), part.size())) > 0;)
     codecs.append(part, 0, size);
   if (ffmpeg.wait(Ffmpeg::kPatience) != 0)
-    throw InputError("cannot run ffmpeg: install it, as by `apt install ffmpeg`");
+    throw InputError(fmt::format("cannot run ffmpeg{}: install it, as by `apt install ffmpeg`",
+                                 confinement != nullptr ? " confined" : ""));
   return codecs;
 }
 
