@@ -17,11 +17,9 @@ void SoundLag::note(Duration time, Duration lag) {
     last_ = lag;
   }
   const Duration held = held_.value_or(0s);
-  if (lag <= held + kUsual) {
-    long_since_.reset();
-  } else if (long_since_ = long_since_.value_or(time); time < *long_since_ + kUsual) {
-    return;
-  }
+  if (lag > held + kUsual && !long_since_) long_since_ = time;
+  if (long_since_ && time < *long_since_ + kUsual) return;
+  long_since_.reset();
   most_since_ = std::max(most_since_, lag);
   const bool is_needed = lag > held - kUsual;
   if (held_ && !is_needed && time < needed_at_ + kMemory) return;
