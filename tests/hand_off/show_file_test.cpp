@@ -3,6 +3,7 @@
 #include "hand_off/streams.h"
 #include "plan/feeds.h"
 #include "rtp/sdp.h"
+#include "show/destination_numbers.h"
 #include "show/shows.h"
 #include "show/srt_url.h"
 #include "sidecar/jobs.h"
@@ -110,6 +111,23 @@ TEST(HandOffInTheShowFile, WhatCannotWorkIsStillReadAndCheckNamesIt) {
   EXPECT_THAT(mistakes_in(url("pbkeylen=32&oheadbw=-1&pkt_size=1456&maxbw=0")), testing::IsEmpty());
   EXPECT_THAT(mistakes_in(replaced(show_with(kKeys), "\n", "\nvideo.fps = \"15\"\n")),
               ElementsAre(HasSubstr("23 frames a second")));
+}
+
+TEST(HandOffInTheShowFile, ItStays51UntilTheDestinationThatSaidSoTakesThatBack) {
+  const std::string plant = R"({ to = "239.2.2.2:5004", channel_order = ["51"] })";
+  const std::string monitor = R"({ to = "239.2.2.3:5004" })";
+  Pins pins;
+  const auto is_5_1_with = [&](const std::string& destinations) {
+    const std::string text = replaced(show_with(kKeys), "48000/2\"", "48000/6\", rtp = [" + destinations + "]");
+    pins.destinations = destination_numbers(parse_pinned_show(text, "show.toml", nullptr, pins));
+    return streams_of(parse_pinned_show(text, "show.toml", nullptr, pins)).sounds.at(0).is_5_1;
+  };
+  EXPECT_FALSE(is_5_1_with(monitor));
+  EXPECT_TRUE(is_5_1_with(monitor + "," + plant));
+  EXPECT_TRUE(is_5_1_with(monitor));
+  EXPECT_TRUE(is_5_1_with(""));
+  EXPECT_TRUE(is_5_1_with(plant));
+  EXPECT_FALSE(is_5_1_with(replaced(plant, "51", "U06")));
 }
 
 TEST(SrtUrl, IsReadAsFfmpegReadsIt) {

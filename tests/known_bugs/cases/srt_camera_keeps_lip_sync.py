@@ -24,6 +24,8 @@ def kill_sounds_ffmpeg(show, encoder):
     time.sleep(encoder.zero + 7 - tai())
     for sidecar in children(show.nodes["v"].pid):
         for pid, words in children(sidecar).items():
+            with open(f"/proc/{pid}/status") as status:
+                expect("ffmpeg is confined", pid, "Seccomp:\t2" in status.read())
             if "pcm_s24" in words:
                 os.kill(pid, signal.SIGKILL)
 
@@ -35,6 +37,8 @@ FAULTS = {
     "--slip-back": lambda: joined(-0.14),
     "--wrap": lambda: timed(encode(0, 22, offset=2**33 / 90000 - 18.4)),
     "--new-codec": lambda: joined(words=["-c:a", "ac3", "-tables_version", "1"]),
+    "--new-size": lambda: joined(size=(640, 360)),
+    "--becomes-hd": lambda: joined(size=(1280, 720)),
     "--sound-leads": lambda: sound_later(joined(-2), -3),
     "--sound-lags": lambda: sound_later(joined(2), 3),
     "--sound-dies": joined,
