@@ -3,7 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {LoggedCut} from "./types.js" */
 import { byId, make, refill, setText, styled } from "./dom.js";
-import { keepsPicture } from "./names.js";
+import { causeOf, keepsPicture } from "./names.js";
 import { fillTable, MAX_ROWS } from "./tables.js";
 
 const NEWEST = 50;
@@ -29,7 +29,8 @@ export class AsRun {
       event.preventDefault();
       this.#search = new URLSearchParams();
       for (const { name, type, value } of form.querySelectorAll("input")) {
-        if (value.trim()) this.#search.set(name, type === "text" ? value.trim() : inUtc(value));
+        if (value.trim())
+          this.#search.set(name, type === "text" ? value.trim() : inUtc(value, name === "until" ? 1000 : 0));
       }
       setText("download", this.#search.size > 0 ? "Download these as CSV" : "Download CSV");
       setText("as-run-gap", "");
@@ -65,7 +66,8 @@ export class AsRun {
       if (isWanted()) this.#show(page);
       return page;
     } catch (error) {
-      if (isWanted()) byId("as-run").replaceChildren(styled("warning", String(error)));
+      if (isWanted())
+        byId("as-run").replaceChildren(styled("warning", `The log cannot be read: ${causeOf(error)}.`));
       return null;
     }
   }
@@ -74,7 +76,7 @@ export class AsRun {
   #show({ cuts, missing, next }) {
     const notes = [
       missing.length > 0
-        ? `Without ${missing.join(", ")}, or some of its cuts: no router that has them all answers.`
+        ? `Without ${missing.join(", ")}, or some of its cuts: no router that answers is sure to have them all. After an order to start, search from the row that marks it.`
         : "",
       next && this.#search.size > 0 ? `These are the newest ${cuts.length}. The download has all.` : "",
     ];
@@ -118,14 +120,18 @@ export class AsRun {
       if (headers.has("as-run-missing")) say("warning", "Saved, but incomplete: see its last row.");
       else say("note", "Saved.");
     } catch (error) {
-      say("bad", `The download failed: ${error instanceof Error ? error.message : error}`);
+      say("bad", `The download failed: ${causeOf(error)}`);
     }
     button.disabled = false;
   }
 }
 
-/** A field for a time has no zone, and every time on the page is in UTC. @param {string} value */
-const inUtc = (value) => new Date(`${value}Z`).toISOString();
+/**
+ * A field for a time has no zone, and every time on the page is in UTC.
+ * @param {string} value
+ * @param {number} laterMs A search takes in all of its last second.
+ */
+const inUtc = (value, laterMs) => new Date(Date.parse(`${value}Z`) + laterMs).toISOString();
 
 /** @param {string} route @param {URLSearchParams} search @param {Record<string, string>} more */
 function target(route, search, more = {}) {

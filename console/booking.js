@@ -5,7 +5,7 @@
 /** @import {Cuts} from "./types.js" */
 import { greyed } from "./controls.js";
 import { byId, make, refill, setText } from "./dom.js";
-import { describeEach } from "./names.js";
+import { describeEach, describeWithFollowers } from "./names.js";
 
 export class BookingDialog {
   #dialog = byId("booking", HTMLDialogElement);
@@ -27,7 +27,7 @@ export class BookingDialog {
     byId("book", HTMLButtonElement).disabled = !mayCut || !output;
     if (!this.#dialog.open) return;
     const { now, today, identities } = this.#desk;
-    const lines = describeEach(identities.toNames(this.#identified));
+    const lines = describeWithFollowers(identities.toWords(this.#identified), this.#switcher.production);
     refill(byId("booking-cuts"), lines, () => lines.map((line) => make("li", {}, line)));
     if (now) setText("booking-now", `It is ${now.timecode.slice(0, 8)} UTC on ${today}.`);
   }

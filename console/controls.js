@@ -133,18 +133,31 @@ export function ask(question) {
 }
 
 /**
+ * For a choice that closes its dialog, so that Space takes next. A key must first have had time to bounce.
+ * @param {MouseEvent} choice
+ */
+export function returnKeysAfter({ detail }) {
+  setTimeout(
+    () => document.querySelector("dialog[open]") || leaveControl(),
+    detail > 0 ? 0 : DOUBLE_CLICK_MS,
+  );
+}
+
+let isAtControl = false;
+/** @param {boolean} isAt */
+const setAtControl = (isAt) => byId("take").classList.toggle("keyless", (isAtControl = isAt));
+
+function leaveControl() {
+  if (document.activeElement instanceof HTMLElement) document.activeElement.blur();
+  setAtControl(false);
+}
+
+/**
  * Space and Enter belong to the last control that had the focus, until the operator is back at the switcher.
  * Where the focus is now does not tell: a control loses it when it is removed, or when its dialog closes.
  * @param {(event: KeyboardEvent) => (() => unknown) | undefined} actionFor
  */
 export function onSwitcherKey(actionFor) {
-  let isAtControl = false;
-  /** @param {boolean} isAt */
-  const setAtControl = (isAt) => byId("take").classList.toggle("keyless", (isAtControl = isAt));
-  const leaveControl = () => {
-    if (document.activeElement instanceof HTMLElement) document.activeElement.blur();
-    setAtControl(false);
-  };
   addEventListener("focusin", ({ target }) => setAtControl(target !== byId("take")));
   // A button that is clicked does not get the focus, so Space still takes after it.
   byId("gallery").onmousedown = (event) => {
@@ -160,7 +173,10 @@ export function onSwitcherKey(actionFor) {
     const control = target instanceof Element && !target.closest("dialog") ? target : document.body;
     if (isAtControl && BUTTON_KEYS.test(key)) {
       if (control === document.body && !event.repeat)
-        tellDropped("take", "the keys were with a dialog or button; press Take, or a camera first");
+        tellDropped(
+          "take",
+          "the keys were with a dialog or button; press Take, or click on the gallery first",
+        );
       return;
     }
     // A menu keeps the focus once it has been used. While it is open, its keys do not come here.

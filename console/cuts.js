@@ -15,7 +15,7 @@ const REREAD_MS = 30_000;
 /**
  * `cuts` are those that the line stands for. One that `isFromEvent` has today's names, and gives way to the
  * log's row, which has those of the cut's own time.
- * @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[], isFromEvent?: boolean}} Line
+ * @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[], command?: string, isFromEvent?: boolean}} Line
  */
 
 export class CutList {
@@ -27,6 +27,8 @@ export class CutList {
   #readAt = 0;
   /** Those that have not been dismissed. @type {{cause: string, subject: string, time: string}[]} */
   #warnings = [];
+  /** By command whose outcome is unknown, what takes that word back. @type {Map<string, () => void>} */
+  #doubts = new Map();
   #bookingOrder = new RowOrder();
   #desk;
   #switcher;
@@ -38,6 +40,7 @@ export class CutList {
     switcher.onAnswer = (what, answer, take) => this.#addAnswer(what, answer, take);
     switcher.onNotice = (cause, subject) => this.#warn(cause, subject, this.#momentOf());
     desk.onAired = ({ name, production }, cut) => {
+      this.#settle(cut);
       if (production !== this.#production || !this.#addCut(name, desk.identities.toIds(name), cut)) return;
       this.#readAt = Math.min(this.#readAt, performance.now() + REREAD_MS);
     };
@@ -73,7 +76,8 @@ export class CutList {
     const byCommand = new Map();
     for (const { name, bookings } of outputs) {
       for (const booking of bookings) {
-        const key = `${booking.sequence} ${booking.sender}`;
+        this.#settle(booking);
+        const key = commandOf(booking);
         const [others, shot] = [byCommand.get(key), booking.changes ?? booking.cameras];
         const own = describeCut(name, { ...booking, cameras: shot });
         byCommand.set(key, {
@@ -84,7 +88,7 @@ export class CutList {
       }
     }
     const all = [...byCommand.values()].sort((a, b) => a.booking.frame - b.booking.frame);
-    this.#bookingOrder.follow(all.map(({ booking }) => `${booking.sequence} ${booking.sender}`));
+    this.#bookingOrder.follow(all.map(({ booking }) => commandOf(booking)));
     const objection = this.#switcher.objectionTo(this.#bookingOrder, "bookings");
     byId("booked").hidden = all.length === 0;
     setText("booked-count", String(all.length));
@@ -114,6 +118,7 @@ export class CutList {
       /** @type {Map<string, Cut>} */
       const before = new Map();
       for (const cut of production === this.#production ? cuts : []) {
+        this.#settle(cut);
         const key = keyOf(cut.output_id, cut);
         this.#remove((line) => line.isFromEvent && line.cuts.includes(key));
         this.#addCut(cut.output, cut.output_id, cut, before.get(cut.output_id));
@@ -125,6 +130,12 @@ export class CutList {
       setText("log-gap", "Some may be missing: the as-run log cannot be read.");
       this.#readAt = Math.min(this.#readAt, performance.now() + RETRY_MS);
     }
+  }
+
+  /** The schedule has this cut, so its command's outcome is known. @param {Cut} cut */
+  #settle(cut) {
+    this.#doubts.get(commandOf(cut))?.();
+    this.#doubts.delete(commandOf(cut));
   }
 
   /** Says whether it was news. @param {string} output @param {string} id @param {Cut} cut @param {Cut} [before] */
@@ -147,6 +158,12 @@ export class CutList {
   #addAnswer(what, answer, take) {
     const { result, frame, timecode, date, reason, warnings = [] } = answer;
     const { now, identities } = this.#desk;
+    const command = commandOf(answer);
+    if (
+      result === "unknown" &&
+      this.#lines.some((line) => line.cuts.some((key) => key.endsWith(` ${command}`)))
+    )
+      return;
     const outputs = Object.keys(take?.changes ?? {});
     const cuts = frame ? outputs.map((output) => keyOf(identities.toIds(output), answer)) : [];
     // A cut may be seen on air before its answer comes.
@@ -158,12 +175,26 @@ export class CutList {
     const notes = warnings.map((warning) => styled("warning", ` · ${warning}`));
     // The operator may have turned to another production since the press.
     if (outputs.every((output) => identities.hasLeft(output) || splitName(output)[0] === this.#production)) {
-      const element = this.#add({ order, moment, cuts }, what, verdictOf(answer, take?.seen), ...notes);
+      const element = this.#add(
+        { order, moment, cuts, command },
+        what,
+        verdictOf(answer, take?.seen),
+        ...notes,
+      );
       Object.assign(element.dataset, { result, frame: frame ?? "", seen: take?.seen ?? "" });
     }
     if (result === "ack") return;
 
-    this.#warn(`${result === "refused" ? "Refused" : "Outcome unknown"}: ${reason}`, what, moment);
+    const takeBack = this.#warn(
+      `${result === "refused" ? "Refused" : "Outcome unknown"}: ${reason}`,
+      what,
+      moment,
+    );
+    if (result === "refused" || !answer.sender) return;
+    this.#doubts.set(command, () => {
+      takeBack();
+      this.#remove((line) => line.command === command);
+    });
   }
 
   /** To the second. @param {number} [at] By `performance.now`. */
@@ -191,6 +222,7 @@ export class CutList {
   #setWarnings(warnings) {
     const [last, earlier] = [(this.#warnings = warnings).at(-1), warnings.length - 1];
     byId("refusal").hidden = !last;
+    setText("gallery-notice", last ? `${last.cause}: ${last.subject}` : "");
     if (!last) return;
     setText("refusal-cause", last.cause);
     setText("refusal-subject", last.subject);
@@ -225,13 +257,15 @@ export class CutList {
   }
 }
 
+/** @param {{sender?: string | null, sequence?: number}} cut */
+const commandOf = ({ sender, sequence }) => `${sequence} ${sender}`;
+
 /**
  * It holds through a new name for the output, and a new number for the frame.
  * @param {string} outputId
  * @param {{timecode?: string | null, sender?: string | null, sequence?: number}} cut
  */
-const keyOf = (outputId, { timecode, sender, sequence }) =>
-  `${outputId} ${timecode?.slice(0, 8)} ${sequence} ${sender}`;
+const keyOf = (outputId, cut) => `${outputId} ${cut.timecode?.slice(0, 8)} ${commandOf(cut)}`;
 
 /** @param {Answer} answer @param {number | undefined} seen The frame that a take named. */
 function verdictOf({ result, reason, frame }, seen) {

@@ -20,6 +20,8 @@ export class Desk {
   /** By name. @type {Map<string, {live: boolean, lead_ms: number}>} */
   productions = new Map();
   sender = `console-${crypto.randomUUID().slice(0, 8)}`;
+  /** Whether the desk has turned the token away. */
+  isDenied = false;
 
   onChange = () => {};
   /** Names may now mean other things, so nothing that the page shows may be pressed until it has followed. */
@@ -141,11 +143,17 @@ export class Desk {
 
   /** @param {string} path @param {RequestInit} request */
   async #fetch(path, request) {
-    const response = await fetch(path, { ...request, headers: { authorization: `Bearer ${this.token}` } });
+    const response = await fetch(path, {
+      ...request,
+      headers: { authorization: `Bearer ${this.token}` },
+    }).catch(() => {
+      throw new Error("the desk does not answer");
+    });
     if (response.ok) return response;
     const { error } = await response.json();
     if (response.status === 401) {
       this.#socket.close();
+      this.isDenied = true;
       this.onDenied(error);
     }
     throw new Error(error, { cause: response.status });
@@ -192,8 +200,18 @@ export class Desk {
         resolve({ result: "refused", reason: "the desk cannot be reached, so nothing was sent" });
         return;
       }
+      if (this.identities.anyHasLeft(fields)) {
+        resolve({ result: "refused", reason: "a source or output that it names has left the show" });
+        return;
+      }
       /** @param {Answer} answer */
-      const settle = (answer) => this.#pending.delete(id) && resolve(answer);
+      const settle = (answer) =>
+        this.#pending.delete(id) &&
+        resolve({
+          sender: `${this.grant?.operator}/${message.sender}`,
+          sequence: message.sequence,
+          ...answer,
+        });
       this.#pending.set(id, { message: this.identities.toIds(message), settle });
       setTimeout(settle, ANSWER_TIMEOUT_MS, { result: "unknown", reason: "the desk has not answered" });
     });

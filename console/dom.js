@@ -53,6 +53,16 @@ export function setOptions(select, names, chosen) {
   refill(select, [names, chosen], () => shown.map((name) => new Option(name, name, false, name === chosen)));
 }
 
+/** Scrolls its own list to it. `scrollIntoView` would also scroll a phone's monitors away. @param {Element | null} item */
+export function reveal(item) {
+  if (!item?.parentElement) return;
+  const [own, list] = [item.getBoundingClientRect(), item.parentElement.getBoundingClientRect()];
+  item.parentElement.scrollBy(
+    Math.floor(Math.min(own.left - list.left, Math.ceil(Math.max(own.right - list.right, 0)))),
+    Math.floor(Math.min(own.top - list.top, Math.ceil(Math.max(own.bottom - list.bottom, 0)))),
+  );
+}
+
 /** @param {HTMLCanvasElement} canvas */
 export const contextOf = (canvas) => /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
 

@@ -10,10 +10,17 @@ import { RECORDER_METRICS, showRecorders } from "./recorders.js";
 import { Incidents } from "./incidents.js";
 import { Paths } from "./paths.js";
 import { fillTable } from "./tables.js";
+import { showSeats, showVersion, VERSION_METRICS } from "./version.js";
 
 const POLL_MS = 1000;
 const STALE_AFTER_MS = 4000;
-const METRICS = ["clock_host_offset_seconds", "slack_seconds", "clean_delay_seconds", "output_frames_total"];
+const METRICS = [
+  "clock_host_offset_seconds",
+  "slack_seconds",
+  "clean_delay_seconds",
+  "output_frames_total",
+  ...VERSION_METRICS,
+];
 
 /** Those which mean that viewers are affected. */
 const ON_AIR_ALARMS = [
@@ -88,7 +95,8 @@ export class Engineer {
     showHandOffs(status);
     showRecorders(status);
     fillTable("alarms", ["Alarm", "Subject", "Cause", "Raised by"], listAlarms(status));
-    fillTable("version", ["Version", "Applied by", "At, UTC", "Nodes"], [describeVersion(status)]);
+    showVersion(status);
+    showSeats(status);
     fillTable(
       "clocks",
       ["Node", "Role", "Clock", "Error", "Host clock"],
@@ -143,24 +151,6 @@ function listAlarms({ alarms }) {
       const raisers = make("span", { title: nodes }, group.length > 3 ? `${group.length} nodes` : nodes);
       return [styled(rank(group) ? "bad" : "warning", kind), subject, text, raisers];
     });
-}
-
-/** A silent node may have it or not. @param {Status} status */
-function describeVersion({ version, nodes }) {
-  if (!version) return [styled("bad", "none"), "", "", "this desk has yet to get one"];
-  const names = (/** @type {Status["nodes"]} */ some) => some.map(({ name }) => name).join(", ");
-  const behind = nodes.filter((node) => node.version !== null && node.version < version.number);
-  const silent = nodes.filter((node) => node.version === null);
-  const lacks = [
-    behind.length > 0 ? `Lacking it: ${names(behind)}. ` : "",
-    silent.length > 0 ? `Silent: ${names(silent)}.` : "",
-  ].join("");
-  return [
-    String(version.number),
-    version.applied_by,
-    version.applied_at.slice(0, 19).replace("T", " "),
-    lacks ? styled("warning", lacks) : styled("good", `all ${nodes.length} have it`),
-  ];
 }
 
 /** @param {Status["nodes"][0]} node */

@@ -13,32 +13,38 @@ const COUNTS = {
 
 export const HAND_OFF_METRICS = [
   "sidecar_up",
+  "sidecar_wanted",
   "hand_off_has_taker",
   "hand_off_round_trip_seconds",
   ...Object.values(COUNTS),
 ];
 
-/** @param {Status} status @param {string} kind */
+/** All that the show file has, since a dead receiver tells of none. @param {Status} status @param {string} kind */
 export function sidecarsOf({ nodes, alarms }, kind) {
-  return nodes.flatMap(({ name: node, metrics }) =>
-    metrics
-      .filter(({ name, labels }) => name === "sidecar_up" && labels.kind === kind)
-      .map(({ labels: { sidecar }, value }) => ({
-        name: sidecar,
-        node,
-        isUp: Boolean(value),
-        alarm: alarms.find(({ subject }) => subject === sidecar),
-        valueOf: (/** @type {string} */ wanted) =>
-          metrics.find(({ name, labels }) => name === wanted && labels.sidecar === sidecar)?.value,
-      })),
-  );
+  const wanted = nodes
+    .flatMap(({ metrics }) => metrics)
+    .filter(({ name, labels }) => name === "sidecar_wanted" && labels.kind === kind);
+  const distinct = new Map(wanted.map(({ labels }) => [JSON.stringify(labels), labels]));
+  return [...distinct.values()].map(({ sidecar, peer }) => {
+    const node = nodes.find(({ name }) => name === peer);
+    const valueOf = (/** @type {string} */ metric) =>
+      node?.metrics.find(({ name, labels }) => name === metric && labels.sidecar === sidecar)?.value;
+    const alarm = alarms.find((each) => each.subject === sidecar && each.node === peer);
+    return {
+      name: sidecar,
+      node: peer,
+      absence: !node?.up ? "its receiver is silent" : valueOf("sidecar_up") ? "" : "not running",
+      alarm: alarm && `${alarm.text.replace(`${sidecar} `, "")} (${alarm.kind})`,
+      valueOf,
+    };
+  });
 }
 
 /** @param {Status} status */
 export function showHandOffs(status) {
-  const rows = sidecarsOf(status, "hand_off").map(({ name, node, isUp, alarm, valueOf }) => {
+  const rows = sidecarsOf(status, "hand_off").map(({ name, node, absence, alarm, valueOf }) => {
     const hasTaker = valueOf("hand_off_has_taker");
-    const trouble = !isUp ? "not running" : !hasTaker ? "no taker" : alarm?.kind;
+    const trouble = absence || (hasTaker ? alarm : "no taker");
     return [
       name,
       node,

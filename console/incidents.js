@@ -3,6 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {Incident, IncidentList, LoggedCut} from "./types.js" */
 import { byId, make, refill, setText, styled } from "./dom.js";
+import { causeOf } from "./names.js";
 import { drawTimeline } from "./timeline.js";
 
 const MOST_INCIDENTS = 50;
@@ -59,7 +60,7 @@ export class Incidents {
       ).json();
       if (since) this.#show();
     } catch (error) {
-      return setText("incidents-gap", `This list is out of date: ${error}`);
+      return setText("incidents-gap", `This list is out of date: ${causeOf(error)}.`);
     } finally {
       this.#isAsking = false;
     }

@@ -3,7 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {Sound} from "./sound.js" */
 /** @import {Switcher} from "./switcher.js" */
-import { button } from "./controls.js";
+import { button, returnKeysAfter } from "./controls.js";
 import { byId, make, refill, setText } from "./dom.js";
 import { Meter } from "./meter.js";
 import { isBrokenAway, oneLine } from "./names.js";
@@ -23,6 +23,7 @@ export class Levels {
   }
 
   update() {
+    nameChooser(this.#desk);
     const { output, mayCut } = this.#switcher;
     const { name = "", sound = [], heard = [] } = output ?? {};
     // The buttons outlast what they say, which changes with every cut, so that they keep a click.
@@ -61,6 +62,12 @@ function fits(level, format) {
   );
 }
 
+/** Its output may be renamed while it is open. @param {Desk} desk */
+function nameChooser({ identities }) {
+  const { level, output } = byId("sound-title").dataset;
+  if (output) setText("sound-title", `Cut sound ${level} of ${identities.toWords(output)} to`);
+}
+
 /** @param {Desk} desk @param {Switcher} switcher @param {string} output @param {number} level */
 function chooseSound(desk, switcher, output, level) {
   const { production } = switcher;
@@ -69,12 +76,13 @@ function chooseSound(desk, switcher, output, level) {
     ({ venue, format }) => levels[level] && fits(levels[level], format) && production?.venues.includes(venue),
   );
   const present = switcher.output?.sound?.[level];
-  setText("sound-title", `Cut sound ${level + 1} of ${output} to`);
+  Object.assign(byId("sound-title").dataset, { level: level + 1, output: desk.identities.toIds(output) });
+  nameChooser(desk);
   byId("sounds").replaceChildren(
     ...["follow", ...[...(levels[level]?.shuffles ?? []), ...fitting].map(({ name }) => name)].map((value) =>
       make(
         "button",
-        { value, ariaPressed: String(value === present) },
+        { value, ariaPressed: String(value === present), onclick: returnKeysAfter },
         value === "follow" ? "Follow" : value,
       ),
     ),

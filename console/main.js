@@ -16,7 +16,7 @@ const OTHER_PAGES = ["wall", "engineer"];
 /** Whoever signs in does not inherit the shots or the salvo that another lined up. @param {string} token */
 function useToken(token) {
   if (token !== sessionStorage.getItem("token"))
-    for (const key of ["previews", "salvo"]) sessionStorage.removeItem(key);
+    for (const key of ["previews", "salvo", "locks"]) sessionStorage.removeItem(key);
   sessionStorage.setItem("token", token);
 }
 
@@ -86,7 +86,8 @@ function run(token) {
     const isLive = isOfAll ? desk.isAllLive : gallery.switcher.isLive;
     const mayCut = production && !isOfAll ? gallery.switcher.mayCut : desk.grant?.productions.length;
     const cause = production || isOfAll ? "no router confirms this" : "choose a production";
-    const trouble = `Not live: ${desk.connected ? cause : "reconnecting to the desk"}`;
+    const absence = desk.isDenied ? "the desk refuses your token" : "reconnecting to the desk";
+    const trouble = `Not live: ${desk.connected ? cause : absence}`;
     document.body.dataset.state = isLive ? "live" : "stale";
     const outputs = isOfAll ? desk.shownOutputs : gallery.switcher.outputs;
     const offAir = desk.connected ? countTroubles(outputs) : "";

@@ -1,7 +1,7 @@
 /** @import {Instant} from "./pictures.js" */
 import { greyed, onPress } from "./controls.js";
 import { byId, contextOf, make, refill, setText } from "./dom.js";
-import { nameCamera, splitName } from "./names.js";
+import { isStill, nameCamera, splitName } from "./names.js";
 import { isGone } from "./personal.js";
 
 const MISSING = "ImageDecoder" in window ? "MISSING" : "BROWSER TOO OLD";
@@ -140,7 +140,7 @@ export function paint(canvas, instant, cameras, missing = MISSING) {
     context.fillRect(x, y, width, height);
     context.fillStyle = "#ffb02e";
     // The routers make a still, and no venue has a proxy of it.
-    const excuse = camera.startsWith("still/") ? "STILL" : instant ? missing : "NO PICTURE";
+    const excuse = isStill(camera) ? "STILL" : instant ? missing : "NO PICTURE";
     context.fillText(excuse, x + width / 2, y + height * 0.55);
   });
 }

@@ -1,6 +1,6 @@
 // Names and times, as the operator reads them.
 
-/** @import {Changes, Cut, Cuts, Moment, Shot} from "./types.js" */
+/** @import {Changes, Cut, Cuts, Moment, Production, Shot} from "./types.js" */
 import { make } from "./dom.js";
 
 const DAY_MS = 86_400_000;
@@ -12,6 +12,9 @@ export const AS_IT_IS = "as it is";
 
 /** A camera's venue or an output's production, and then its own name. @param {string} name */
 export const splitName = (name) => name.split("/");
+
+/** @param {string} source */
+export const isStill = (source) => source.startsWith("still/");
 
 /** The cameras that have every word of a query, whatever the case and accents. @param {string[]} cameras @param {string} query */
 export function search(cameras, query) {
@@ -42,6 +45,9 @@ export function nameLayers(cameras) {
     return [hasNamesake ? oneLine(`${own} · ${venue}`) : name, place];
   });
 }
+
+/** @param {unknown} error */
+export const causeOf = (error) => (error instanceof Error ? error.message : String(error));
 
 /** @param {{format: string}} level */
 export const channelsOf = ({ format }) => Number(format.split("/")[2]);
@@ -74,6 +80,18 @@ export function describeEach({ changes, sound = {} }) {
     const parts = [shot.some(Boolean) ? describeShot(shot) : "", describeSound(sound[output] ?? [])];
     return `${output} → ${parts.filter(Boolean).join(", ")}`;
   });
+}
+
+/** Those lines, and one for each follower that goes along. @param {Cuts} cuts @param {Production} [production] */
+export function describeWithFollowers(cuts, production) {
+  const followers = (production?.outputs ?? []).filter(
+    ({ name, follows }) =>
+      follows && cuts.changes[follows]?.some(Boolean) && !cuts.changes[name]?.every(Boolean),
+  );
+  return [
+    ...describeEach(cuts),
+    ...followers.map(({ name, follows }) => `${name} → follows ${follows}, unless it is locked`),
+  ];
 }
 
 /** Whether a logged cut left the picture as the cut before it had. @param {{cameras: Shot}} cut @param {Cut} [before] */

@@ -1,10 +1,10 @@
 // The list of outputs. Its rows keep their size whatever they say, so that none moves under a finger.
 
 /** @import {Switcher} from "./switcher.js" */
-/** @import {Shot} from "./types.js" */
+/** @import {Output, Shot} from "./types.js" */
 import { troubleOf } from "./air.js";
 import { button, greyed, onPress, RowOrder } from "./controls.js";
-import { byId, make, refill, styled } from "./dom.js";
+import { byId, make, refill, reveal, styled } from "./dom.js";
 import { isBrokenAway, nameLayers, oneLine, splitName } from "./names.js";
 
 /** The operator's own change of production moves no row unawares. */
@@ -39,7 +39,7 @@ export function listOutputs(switcher) {
   );
   outputs.forEach((output, place) => {
     const row = /** @type {HTMLElement} */ (list.children[place]);
-    if (output === chosen && row.ariaCurrent !== "true") row.scrollIntoView({ block: "nearest" });
+    if (output === chosen && row.ariaCurrent !== "true") reveal(row);
     row.ariaCurrent = String(output === chosen);
     row.classList.toggle("on-fallback", output.lost.length > 0);
     const trouble = troubleOf(output);
@@ -61,15 +61,24 @@ export function listOutputs(switcher) {
       toggle("Lock", Boolean(holder), () => switcher.toggleLock(output)),
     ]);
     const leader = switcher.production?.outputs.find((each) => each.name === name)?.follows;
+    const leads = outputs.find((each) => each.name === leader);
+    const isApart = Boolean(leads && String(chosenFor(leads)) !== String(chosenFor(output)));
     const own = switcher.previewOf(output);
     const setter = own.length > 0 ? null : output.previewed_by;
     const preview = setter ? output.preview.flatMap((camera) => camera ?? []) : own;
-    refill(text, [program, lost, preview, setter, holder, trouble, isAway, leader], () => [
+    refill(text, [program, lost, preview, setter, holder, trouble, isAway, leader, isApart], () => [
       make(
         "p",
         {},
         make("b", {}, oneLine(splitName(name)[1])),
-        ...(leader && !holder ? [styled("note", `follows ${splitName(leader)[1]}`)] : []),
+        ...(leader && !holder
+          ? [
+              styled(
+                isApart ? "warning" : "note",
+                `${isApart ? "not with" : "follows"} ${splitName(leader)[1]}`,
+              ),
+            ]
+          : []),
         ...(trouble ? [make("strong", { className: "off-air" }, trouble)] : []),
         ...(isAway ? [styled("breakaway", "BREAKAWAY")] : []),
       ),
@@ -84,6 +93,9 @@ export function listOutputs(switcher) {
     ]);
   });
 }
+
+/** Its cameras, were no fallback standing in. @param {Output} output */
+const chosenFor = ({ program, lost }) => program.map((camera, layer) => lost[layer] ?? camera);
 
 /** @param {Shot} lost */
 function markFallback(lost) {

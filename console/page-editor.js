@@ -6,7 +6,7 @@
 import { greyed } from "./controls.js";
 import { byId, make, refill, setText, styled } from "./dom.js";
 import { search, splitName } from "./names.js";
-import { isGone } from "./personal.js";
+import { goneAt, isGone } from "./personal.js";
 
 export const TILES_PER_PAGE = 24;
 const TAKEN = "You have a page of that name already.";
@@ -31,8 +31,6 @@ export class PageEditor {
   #rows = [];
   /** The press of Save or Delete whose answer the dialog is waiting for. @type {Event | undefined} */
   #press;
-  /** The last page that this tab deleted. @type {{name: string, cameras: string[]} | undefined} */
-  #deleted;
   #identities;
   #desk;
   #switcher;
@@ -77,6 +75,19 @@ export class PageEditor {
     this.#dialog.showModal();
   }
 
+  /** The last page that this operator deleted in this browser. @type {{name: string, cameras: string[]} | null} */
+  get #deleted() {
+    return JSON.parse(localStorage.getItem(this.#deletedKey) ?? "null");
+  }
+
+  set #deleted(page) {
+    localStorage.setItem(this.#deletedKey, JSON.stringify(page));
+  }
+
+  get #deletedKey() {
+    return `deleted-page/${this.#desk.grant?.operator}`;
+  }
+
   /** @param {Draft} draft */
   #fill(draft) {
     const { saved, picked } = (this.#draft = draft);
@@ -97,21 +108,24 @@ export class PageEditor {
   /** Rows keep their places through a change of the show. */
   #describe() {
     const ids = (this.#identities = this.#desk.identities);
-    const { picked } = this.#draft;
+    const { picked, saved } = this.#draft;
     for (const row of this.#rows) {
-      if (!ids.hasLeft(row.id)) row.name = ids.toNames(row.id);
-      else if (picked.delete(row.id)) setText("page-refusal", `${row.name} has left the show.`);
+      if (isGone(row.id)) row.name = "A camera that";
+      else if (!ids.hasLeft(row.id)) row.name = ids.toNames(row.id);
+      else if (!saved.includes(row.id) && picked.delete(row.id))
+        setText("page-refusal", `${row.name} has left the show.`);
     }
     const order = [...picked];
     for (const { id, name, box, text, row } of this.#rows) {
-      const [own, venue] = ids.hasLeft(id) ? [name, "has left the show"] : splitName(name).reverse();
+      const isGap = this.#isGap(id);
+      const [own, venue] = isGap ? [name, "has left the show"] : splitName(name).reverse();
       [String(order.indexOf(id) + 1 || ""), own, venue].forEach((words, at) =>
         refill(text[at], words, () => [words]),
       );
       row.hidden = search([name], this.#filter.value).length === 0;
-      box.ariaLabel = ids.hasLeft(id) ? venue : name;
+      box.ariaLabel = isGap ? venue : name;
       box.checked = picked.has(id);
-      box.disabled = ids.hasLeft(id) || (!picked.has(id) && picked.size >= TILES_PER_PAGE);
+      box.disabled = !picked.has(id) && (isGap || picked.size >= TILES_PER_PAGE);
     }
     this.#name.setCustomValidity(
       isTaken(this.#personal.all, this.#name.value.trim(), this.#draft) ? TAKEN : "",
@@ -133,13 +147,17 @@ export class PageEditor {
     const { oldName, saved } = draft;
     const kept = event.submitter?.id === "save-page" ? this.#name.value.trim() : "";
     const cameras = [...draft.picked];
-    const edits = { ...(oldName && { [oldName]: [] }), ...(kept && { [kept]: cameras }) };
+    const edits = {
+      ...(oldName && { [oldName]: [] }),
+      ...(kept && { [kept]: cameras.map((id) => (this.#isGap(id) ? null : id)) }),
+    };
     const isWaiting = () => this.#dialog.open && this.#press === event;
     /** @param {"refused" | "unknown"} result @param {string} reason */
     const fail = (result, reason) =>
       isWaiting()
         ? setText("page-refusal", `${result === "refused" ? "Not saved" : "It may not be saved"}: ${reason}`)
         : this.#switcher.onAnswer(`save the page ${kept || oldName}`, { result, reason });
+    let isSent = false;
     try {
       // A save replaces the whole page, and another tab may have changed it since this editor opened.
       for (;;) {
@@ -158,19 +176,23 @@ export class PageEditor {
           this.#fill({ oldName, saved: now, picked: new Set(withBothEdits(saved, now, [...draft.picked])) });
           return fail("refused", `${CHANGED}. Both edits are ticked now. Check them, and press again.`);
         }
+        isSent = true;
         if (await this.#personal.save(edits, version)) break;
+        isSent = false;
         if (!isWaiting()) return fail("refused", "your pages have been changed since");
       }
     } catch (error) {
-      return fail("unknown", /** @type {Error} */ (error).message);
+      const { message, cause: status } = /** @type {Error} */ (error);
+      return fail(!isSent || Number(status) < 500 ? "refused" : "unknown", message);
     }
     if (!kept) this.#deleted = { name: oldName, cameras: saved };
-    else if (kept === this.#deleted?.name) this.#deleted = undefined;
+    else if (kept === this.#deleted?.name) this.#deleted = null;
     // An operator who has left the dialog may be cutting by now, or editing another page.
     if (!isWaiting()) return;
     this.onSaved(kept);
     const isAsSaved =
-      this.#name.value.trim() === kept && String([...draft.picked]) === String(this.#present(cameras));
+      this.#name.value.trim() === kept &&
+      String([...draft.picked]) === String(cameras.filter((id) => draft.picked.has(id) || !this.#isGap(id)));
     if (!kept || isAsSaved) return this.#dialog.close();
     this.#draft = { ...draft, oldName: kept, saved: cameras };
     byId("delete-page").hidden = false;
@@ -180,9 +202,14 @@ export class PageEditor {
     );
   }
 
-  /** @param {string[]} cameras */
+  /** As the desk would give them now. @param {string[]} cameras */
   #present(cameras) {
-    return cameras.filter((camera) => !isGone(camera) && !this.#desk.identities.hasLeft(camera));
+    return cameras.map((camera, place) => (this.#isGap(camera) ? goneAt(place) : camera));
+  }
+
+  /** @param {string} camera */
+  #isGap(camera) {
+    return isGone(camera) || this.#desk.identities.hasLeft(camera);
   }
 }
 
@@ -190,8 +217,13 @@ export class PageEditor {
 const isTaken = (pages, wanted, { oldName }) =>
   wanted !== oldName && pages.some(({ name }) => name === wanted);
 
-/** Their cameras, less those that I took off, and then those that I added. @param {string[]} before @param {string[]} theirs @param {string[]} mine */
-const withBothEdits = (before, theirs, mine) => [
-  ...theirs.filter((camera) => mine.includes(camera) || !before.includes(camera)),
-  ...mine.filter((camera) => !theirs.includes(camera) && !before.includes(camera)),
-];
+/**
+ * The cameras that neither has taken off. They are in my order if I have changed that, and else in theirs.
+ * @param {string[]} before @param {string[]} theirs @param {string[]} mine
+ */
+function withBothEdits(before, theirs, mine) {
+  const isReordered =
+    String(mine) !== String([...new Set([...before, ...mine])].filter((id) => mine.includes(id)));
+  const both = new Set(isReordered ? [...mine, ...theirs] : [...theirs, ...mine]);
+  return [...both].filter((id) => !before.includes(id) || (mine.includes(id) && theirs.includes(id)));
+}

@@ -3,7 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {Switcher} from "./switcher.js" */
 import { button, greyed, REACTION_MS } from "./controls.js";
-import { byId, refill, setText } from "./dom.js";
+import { byId, refill, reveal, setText } from "./dom.js";
 import { search, splitName } from "./names.js";
 import { PageEditor, TILES_PER_PAGE } from "./page-editor.js";
 import { goneAt, PersonalPages } from "./personal.js";
@@ -107,9 +107,7 @@ export class Pages {
     const shown = found ? undefined : this.#page?.title;
     const tabs = this.#all.map(({ title, key }) => ({ title, key }));
     refill(byId("pages"), [tabs, shown], () => {
-      requestAnimationFrame(() =>
-        document.querySelector("#pages [aria-pressed=true]")?.scrollIntoView({ block: "nearest" }),
-      );
+      requestAnimationFrame(() => reveal(document.querySelector("#pages [aria-pressed=true]")));
       return tabs.map(({ title, key }) =>
         button(title.replace(PERSONAL, "★ "), () => this.#choose(key), {
           ariaPressed: String(title === shown),

@@ -15,13 +15,15 @@ export const RECORDER_METRICS = ["record_free_bytes", ...Object.values(COUNTS)];
 
 /** @param {Status} status */
 export function showRecorders(status) {
-  const rows = sidecarsOf(status, "record").map(({ name, node, isUp, alarm, valueOf }) => {
-    const trouble = isUp ? alarm?.kind : "not running";
+  const rows = sidecarsOf(status, "record").map(({ name, node, absence, alarm, valueOf }) => {
+    const trouble = absence || alarm;
+    // It is zero until the folder can be read.
+    const freeBytes = valueOf("record_free_bytes");
     return [
       name,
       node,
       styled(trouble ? "bad" : "good", trouble ?? "recording"),
-      isUp ? `${((valueOf("record_free_bytes") ?? 0) / 1e9).toFixed(0)} GB` : "",
+      freeBytes ? `${(freeBytes / 1e9).toFixed(0)} GB` : "",
       ...Object.values(COUNTS).map((metric) => String(valueOf(metric) ?? "")),
     ];
   });

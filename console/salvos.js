@@ -5,7 +5,7 @@
 /** @import {Salvo} from "./types.js" */
 import { buttonUnless, RowOrder } from "./controls.js";
 import { byId, make, refill } from "./dom.js";
-import { describeEach, splitName } from "./names.js";
+import { describeWithFollowers, splitName } from "./names.js";
 
 export class Salvos {
   #dialog = byId("salvos", HTMLDialogElement);
@@ -28,7 +28,9 @@ export class Salvos {
     // A reload that changes what a salvo cuts is as much a surprise as one that moves its row.
     this.#order.follow(salvos.map((salvo) => JSON.stringify(salvo)));
     const objection = this.#switcher.objectionTo(this.#order, "salvos");
-    refill(byId("salvo-list"), [salvos, objection], () => salvos.map((salvo) => this.#row(salvo, objection)));
+    refill(byId("salvo-list"), [salvos, production?.outputs, objection], () =>
+      salvos.map((salvo) => this.#row(salvo, objection)),
+    );
   }
 
   open() {
@@ -62,7 +64,11 @@ export class Salvos {
         choice("Book", () => this.#booking.open(cuts)),
         choice("Fire", (pressedAt) => this.#switcher.fire(salvo, pressedAt)),
       ),
-      make("ul", { className: "note" }, ...describeEach(cuts).map((line) => make("li", {}, line))),
+      make(
+        "ul",
+        { className: "note" },
+        ...describeWithFollowers(cuts, this.#switcher.production).map((line) => make("li", {}, line)),
+      ),
     );
   }
 }

@@ -1,7 +1,7 @@
 // The dialog of the show's stills. One that is chosen goes on preview, as a camera does.
 
 /** @import {Switcher} from "./switcher.js" */
-import { buttonUnless, RowOrder } from "./controls.js";
+import { buttonUnless, returnKeysAfter, RowOrder } from "./controls.js";
 import { byId, refill } from "./dom.js";
 import { splitName } from "./names.js";
 
@@ -31,9 +31,10 @@ export class Stills {
     const objection = this.#switcher.objectionTo(this.#order, "stills");
     refill(byId("still-list"), [stills, objection], () =>
       stills.map((still) =>
-        buttonUnless(objection, splitName(still)[1], ({ timeStamp }) => {
+        buttonUnless(objection, splitName(still)[1], (event) => {
           this.#dialog.close();
-          this.#switcher.press(still, undefined, false, timeStamp);
+          this.#switcher.press(still, undefined, false, event.timeStamp);
+          returnKeysAfter(event);
         }),
       ),
     );

@@ -3,7 +3,7 @@
 /** @import {Answer, Changes, Cut, Cuts, Output, Production, Salvo, Shot, Show} from "./types.js" */
 import { Choices } from "./choices.js";
 import { DOUBLE_CLICK_MS, REACTION_MS } from "./controls.js";
-import { AS_IT_IS, describe, describeSound } from "./names.js";
+import { AS_IT_IS, describe, describeSound, isStill } from "./names.js";
 import { Previews } from "./previews.js";
 
 /** The desk's patience with a take. */
@@ -41,8 +41,8 @@ export class Switcher {
   #previewed = new Set();
   /** By output's id, when this tab last asked to keep its preview beside another's. @type {Map<string, number>} */
   #keptAt = new Map();
-  /** The ids of the outputs that this operator has locked. @type {Set<string>} */
-  #locked = new Set();
+  /** The ids of the outputs that this operator has locked. They outlast a reload. @type {Set<string>} */
+  #locked = new Set(JSON.parse(sessionStorage.getItem("locks") ?? "[]"));
   /** Those that this tab has asked to unlock. @type {Set<string>} */
   #unlocked = new Set();
   #desk;
@@ -137,6 +137,7 @@ export class Switcher {
   /** Tells the operator of a lock that has been taken away. */
   followLocks() {
     const { connected, grant, outputs, productions } = this.#desk;
+    const before = JSON.stringify([...this.#locked]);
     for (const { name, production, locked_by: holder } of connected && grant ? outputs.values() : []) {
       if (!productions.get(production)?.live) continue;
       const id = this.#ids.toIds(name);
@@ -144,6 +145,8 @@ export class Switcher {
       else if (this.#locked.delete(id) && !this.#unlocked.delete(id))
         this.onNotice(holder ? `Your lock has passed to ${holder}` : "Your lock was ended elsewhere", name);
     }
+    const after = JSON.stringify([...this.#locked]);
+    if (after !== before) sessionStorage.setItem("locks", after);
   }
 
   /** This tab's next take airs its own choice, so that stays warm and green when another sender replaces or clears it. */
@@ -416,9 +419,11 @@ export class Switcher {
     const outputs = this.#desk.show?.productions.flatMap(({ outputs }) => outputs) ?? [];
     this.#previews.drop((id, { shot, isChosen }) => {
       const output = outputs.find((output) => output.id === id);
-      const hasLostCamera = shot.some((camera) => camera && this.#ids.hasLeft(camera));
-      const isVoid = output?.layers !== shot.length || hasLostCamera;
-      const cause = hasLostCamera ? "its camera has left the show" : "its output has other layers now";
+      const lost = shot.find((source) => source && this.#ids.hasLeft(source));
+      const isVoid = output?.layers !== shot.length || Boolean(lost);
+      const cause = lost
+        ? `its ${isStill(lost) ? "still" : "camera"} has left the show`
+        : "its output has other layers now";
       if (isVoid && output && isChosen) this.refuse(`your preview on ${output.name}`, cause);
       return isVoid;
     });

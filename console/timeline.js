@@ -57,9 +57,13 @@ function cutMarks(cuts, shareOf) {
   return [...slots].map(([slot, own]) => {
     const lines = own
       .slice(0, 8)
-      .map((cut) => `${cut.timecode} ${cut.output}: ${cut.cameras.join(" + ")} (${cut.operator})`);
+      .map(
+        (cut) =>
+          `${cut.timecode} ${cut.output}: ${cut.cameras.join(" + ")} (${cut.operator})${cut.off_air ? ", fell due off air" : ""}`,
+      );
     const isFallback = own.some(({ operator }) => operator === "fallback");
-    return bar(isFallback ? "cut fallback" : "cut", slot / SLOTS, slot / SLOTS, lines.join("\n"));
+    const kind = own.some((cut) => cut.off_air) ? "cut unaired" : isFallback ? "cut fallback" : "cut";
+    return bar(kind, slot / SLOTS, slot / SLOTS, lines.join("\n"));
   });
 }
 
@@ -97,7 +101,7 @@ export function drawTimeline(element, { from, to, timeOf, incidents, chosen, log
     lane("Cuts", [...unknown, ...cutMarks(cuts, shareOf)]),
     styled(
       "note",
-      "A white mark is a cut, and an amber one a fallback. Point at one to read it. Cuts in hatched time are not drawn.",
+      "A white mark is a cut, an amber one a fallback, and a red one a booking that fell due off air. Point at one to read it. Cuts in hatched time are not drawn.",
     ),
   );
 }

@@ -120,6 +120,23 @@ void print_version(const json& status) {
   if (!behind.empty()) fmt::print("These lack it: {}\n", fmt::join(behind, ", "));
 }
 
+/// Only those that are not where the file wants them.
+void print_seats(const json& status) {
+  std::map<std::string, std::map<std::string, std::set<std::string>>> routers;  // By production and metric.
+  for (const json& node : status["nodes"]) {
+    for (const json& metric : node["metrics"]) {
+      if (metric["name"] == "seat" || metric["name"] == "seat_wanted")
+        routers[text(metric["labels"]["production"])][metric["name"]].insert(
+            text(metric["labels"]["router"]));
+    }
+  }
+  for (auto& [production, own] : routers) {
+    if (own["seat"] == own["seat_wanted"]) continue;
+    fmt::print("The seats of {} are with {}, so leave those running. The file wants {}.\n", production,
+               fmt::join(own["seat"], ", "), fmt::join(own["seat_wanted"], ", "));
+  }
+}
+
 /// A row for each pair of nodes, with a column for each path. Each site's own network is path 0.
 void print_paths(const json& status, bool all) {
   std::map<std::pair<std::string, std::string>, std::map<int, std::string>> links;
@@ -156,6 +173,7 @@ void print_status(const json& status, bool all_paths) {
   print_outputs(status);
   print_clocks(status);
   print_version(status);
+  print_seats(status);
   print_paths(status, all_paths);
   std::vector<Row> alarms{{"ALARM", "NODE", "SUBJECT", "CAUSE"}};
   for (const json& alarm : status["alarms"]) {

@@ -143,9 +143,25 @@ void Desk::on_status(MonoTime now, Status& status) {
   const auto add_seats = [&](const Production& schedule) {
     for (const Id router : schedule.routers)
       status.add("seat", {{"production", schedule.name}, {"router", show().name_of(router)}}, 1);
+    for (const Id router : schedule.wanted)
+      status.add("seat_wanted", {{"production", schedule.name}, {"router", show().name_of(router)}}, 1);
   };
   for (const auto& [id, production] : show().productions) add_seats(production);
   add_seats(catalogue_of(show()));
+  // A node that is silent cannot say these of itself.
+  for (const auto& [id, node] : show().nodes) {
+    if (const std::uint64_t version = link(now, id).versions.in_use; version > 0)
+      status.add("peer_show_version", {{"peer", node.name}}, static_cast<double>(version));
+  }
+  for (const auto& [id, output] : show().outputs) {
+    const auto declare = [&](const auto& sidecars, const char* kind) {
+      for (const auto& each : sidecars)
+        status.add("sidecar_wanted",
+                   {{"sidecar", each.name}, {"kind", kind}, {"peer", show().name_of(each.receiver)}}, 1);
+    };
+    declare(output.hand_offs, "hand_off");
+    declare(output.recorders, "record");
+  }
   const auto views = shared_views().get();
   for (const auto& [id, watched] : *views) {
     status.add("view_live", {{"production", show().name_of(id)}}, watched.live ? 1 : 0);

@@ -53,6 +53,16 @@ bool has_onlookers(const Show& show, const NodeConfig& node, Id other_site) {
          });
 }
 
+std::vector<Id> standbys_for(const Show& show, const Production& production, const NodeConfig& router) {
+  std::vector<Id> standbys = production.spares;
+  standbys.insert(standbys.end(), production.wanted.begin(), production.wanted.end());
+  std::erase_if(standbys, [&](Id id) {
+    return has(production.routers, id) ||
+           (!production.are_spares_named && show.nodes.at(id).site != router.site);
+  });
+  return standbys;
+}
+
 void describe_node(const Show& show, const NodeConfig& witness, const NodeConfig& node, Context& context) {
   context.role = node.role;
   context.has_onlookers = node.site != witness.site && has_onlookers(show, node, witness.site) &&
@@ -83,6 +93,7 @@ void describe_node(const Show& show, const NodeConfig& witness, const NodeConfig
       if (!has(production.routers, node.id)) continue;
       context.teams.push_back(team_of(show, production.routers, production.outputs));
       context.teams.back().production = production.name;
+      add_names(show, standbys_for(show, production, node), context.teams.back().standbys);
     }
   }
 }

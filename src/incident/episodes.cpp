@@ -291,6 +291,13 @@ bool Episode::is_a_blackout() const {
   return std::ranges::count(facts, std::string(kNodeWasDown), &Fact::kind) > 0;
 }
 
+bool Episode::is_an_orderly_stop() const { return detail == kShowStopped; }
+
+const std::vector<Team>& Episode::teams_at(ShowTime time) const {
+  const auto later = std::ranges::upper_bound(facts.begin() + 1, facts.end(), time, {}, &Fact::start);
+  return (*std::prev(later))->context.teams;
+}
+
 const Kind& Episode::leading_kind() const {
   return kind_of(std::ranges::min(facts, {}, [](const FactPtr& fact) { return &kind_of(fact->kind); })->kind);
 }
@@ -386,8 +393,7 @@ int Episodes::working(const Team& team, ShowTime time) const {
 int Episodes::spares(const Team& team, ShowTime time) const { return working(team, time) - team.needed(); }
 
 bool Episodes::stops_a_team(const Episode& outage, ShowTime time) const {
-  return std::ranges::any_of(outage.facts.front()->context.teams,
-                             [&](const Team& team) { return spares(team, time) < 0; });
+  return std::ranges::any_of(outage.teams_at(time), [&](const Team& team) { return spares(team, time) < 0; });
 }
 
 Duration Episodes::may_have_shared(const Fact& stall) const {

@@ -29,10 +29,13 @@ struct Episode {
   Facts facts;
 
   bool is_a_start() const { return detail == kOutputStarting; }
+  bool is_an_orderly_stop() const;
   /// Whether a router says that it was down with others, after no orderly stop.
   bool is_a_blackout() const;
   /// Of its facts, the kind that says most.
   const Kind& leading_kind() const;
+  /// Of a node's outage, the teams that it belonged to at that time. A router may lose its seat meanwhile.
+  const std::vector<Team>& teams_at(ShowTime time) const;
   auto key() const { return std::tie(trouble, things, detail, held_up); }
   /// Soon after its start, when all that began with it has been noticed.
   ShowTime under_way() const { return start + std::min(kAtOnce, (end - start) / 2); }

@@ -13,8 +13,10 @@ namespace framelock {
 struct Team {
   std::string production;  ///< Only of routers.
   std::vector<std::string> members;
-  std::vector<std::string> outputs;  ///< Those that stop when too few members are left.
+  std::vector<std::string> outputs;   ///< Those that stop when too few members are left.
+  std::vector<std::string> standbys;  ///< Routers that may take the seat of the fact's subject.
 
+  bool operator==(const Team&) const = default;
   int needed() const { return production.empty() ? 1 : 2; }
 };
 

@@ -39,9 +39,6 @@ bool FactLog::add(Fact fact) {
 }
 
 void FactLog::expire(ShowTime now) {
-  for (const auto& [node, share] : shares_) {
-    while (!share.by_end.empty() && share.by_end.begin()->first < now - kFactLife) forget_oldest(share);
-  }
   // Left standing, such a fact would pass for a fresh one when the time came round to it again.
   std::vector<Fact> ended;
   for (const auto& [node, share] : shares_) {
@@ -54,6 +51,12 @@ void FactLog::expire(ShowTime now) {
     erase(fact.id);
     add(std::move(fact));
   }
+}
+
+Facts FactLog::recent(ShowTime now) const {
+  Facts facts = all();
+  std::erase_if(facts, [&](const FactPtr& fact) { return fact->end < now - kFactLife; });
+  return facts;
 }
 
 Facts FactLog::all() const {

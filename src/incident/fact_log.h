@@ -25,7 +25,7 @@ class FactLog {
 
   /// An old version is passed over. False if the fact makes no sense.
   bool add(Fact fact);
-  /// Forgets what ended over kFactLife ago, and ends what stood on a time that has since been put back.
+  /// Ends what stood on a time that has since been put back.
   void expire(ShowTime now);
 
   Revision revision() const { return revision_; }
@@ -33,6 +33,8 @@ class FactLog {
     return boost::make_iterator_range(entries_.upper_bound(revision), entries_.end());
   }
   Facts all() const;
+  /// Those of the last kFactLife. Older ones are forgotten only for room, since `now` may be wrong.
+  Facts recent(ShowTime now) const;
   /// Those that have been forgotten since the last call.
   std::vector<FactId> take_forgotten() { return std::exchange(forgotten_, {}); }
 

@@ -36,6 +36,7 @@ struct Incident {
   bool has_unknown_cost = false;  ///< A receiver was down for a time that nobody saw.
   bool may_share_a_cost = false;  ///< It may be why another incident's outputs were slow to come back.
   bool stops_a_production = false;
+  bool is_an_orderly_stop = false;  ///< Of a show, so that no receiver counted.
   std::set<std::string> productions;
   Facts facts;  ///< Those of its cause first.
 

@@ -22,6 +22,9 @@ constexpr Duration kUnmissedStart = 8s;
 /// An effect may be noticed this long before its cause, or half that if the cause's alarms say when it began.
 constexpr Duration kEarliestEffect = 3s;
 
+/// Nodes that one fault takes are last heard within this time of each other.
+constexpr Duration kGoTogether = 3s;
+
 bool is_serious(const Episode& episode) {
   return std::ranges::any_of(
       episode.facts, [](const FactPtr& fact) { return kind_of(fact->kind).severity != Severity::kNotice; });
@@ -62,8 +65,9 @@ std::set<std::string> places_of(const Episode& episode) {
       return {first_part(episode.detail)};
     case kRepeats:
     case kSilence:
-    case kOutput:
       return {first_part(fact.witness) + "/" + episode.detail};
+    case kOutput:
+      return {first_part(fact.witness) + "/" + episode.detail + std::string(episode.leading_kind().name)};
     case kShowFile:
     case kSetup:
     case kHostClock:
@@ -77,9 +81,11 @@ std::set<std::string> places_of(const Episode& episode) {
 }
 
 /// Whether like troubles that began at once can have one cause. Routers that one power cut takes are down
-/// together, and paths that one cut takes also return together.
+/// together, and paths that one cut takes also return together. Nodes must either go or return together.
 bool may_be_one(const Episode& first, const Episode& later) {
   if (first.is_a_blackout() && later.is_a_blackout()) return later.start <= first.end;
+  if (first.trouble == kNode && later.start - first.start > kGoTogether)
+    return std::chrono::abs(first.end - later.end) <= kAlarmsLinger;
   const auto is_cut = [](const Episode& episode) {
     return std::ranges::all_of(episode.facts, [](const FactPtr& fact) { return fact->kind == "path_down"; });
   };
@@ -105,6 +111,8 @@ class Detective {
 
   /// Null if nothing explains it.
   const Episode* cause_of(const Episode& effect) const {
+    // Nodes that ran on have missed the routers, and counted the cost.
+    if (effect.is_an_orderly_stop()) return episodes_.at({kNode, effect.things}, effect.under_way());
     if (const Episode* cause = cause_on_its_way(effect)) return cause;
     const Episode* best = nullptr;
     Likelihood best_likelihood;

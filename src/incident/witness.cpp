@@ -46,6 +46,7 @@ std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show
         starting_.insert(id);
     }
   }
+  std::vector<Fact> changes = follow_seats(time, show);
   for (const Alarm& alarm : status.alarms) {
     if (alarm.kind != "repeats") see(show, alarm);
   }
@@ -54,7 +55,31 @@ std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show
   notice_restarts(show, status);
   judge_paths(show, status);
   judge_disk(show, status);
-  return take_changes(time);
+  std::ranges::move(take_changes(time), std::back_inserter(changes));
+  return changes;
+}
+
+std::vector<Fact> Witness::follow_seats(const Timebase& time, const Show& show) {
+  std::vector<Fact> ended;
+  for (auto& [key, open] : open_) {
+    Fact& fact = open.fact;
+    if (fact.context.role != Role::kRouter) continue;
+    Context context = context_of(show, show.nodes.at(next_id_.node), fact);
+    if (context.role != Role::kRouter || context.teams == fact.context.teams) continue;
+    if (fact.version > 0 && time.locked) {
+      Fact& before = ended.emplace_back(fact);
+      ++before.version;
+      before.start = time.show(open.start);
+      before.end = time.show(before_);
+      before.stands = false;
+      ++next_id_.number;
+      fact.id = next_id_;
+      open.start = std::min(before_, open.end);
+    }
+    fact.context = std::move(context);
+    open.has_changed = true;
+  }
+  return ended;
 }
 
 Witness::Open& Witness::see(const Show& show, const Alarm& alarm, Duration held) {

@@ -38,6 +38,9 @@ class Witness {
     MonoTime quick_at;
   };
 
+  /// What a router's outage puts at risk changes with the seats, so it goes on as a new fact. Returns the
+  /// old.
+  std::vector<Fact> follow_seats(const Timebase& time, const Show& show);
   Open& see(const Show& show, const Alarm& alarm, Duration held = {});
   void time_first_pictures(const Show& show, const Status& status);
   void count_repeats(const Show& show, const Status& status);

@@ -122,9 +122,12 @@ class Writer {
       write_parting(trouble);
     } else if (trouble == kDisk && kind_.severity == Severity::kAtRisk) {
       incident_.protection = {"Answers to takes need two of a production's three disks."};
+    } else if (causes_.front()->is_an_orderly_stop()) {
+      write_stop();
     }
     write_doubts();
     write_recovery();
+    write_order();
   }
 
  private:
@@ -173,6 +176,28 @@ class Writer {
       incident_.remedy.insert(0, "Cut the outputs that it hit to another venue. ");
   }
 
+  /// Only routers note for how long they were stopped, so a count of nodes would be short.
+  void write_stop() {
+    incident_.is_an_orderly_stop = true;
+    if (things_.size() > 2) incident_.title = "The show was stopped: " + in_words(incident_.productions);
+    incident_.remedy += " Bookings that fell due meanwhile did not air on their frames.";
+  }
+
+  /// The alarm ends with the order, but what the order cost does not.
+  void write_order() {
+    std::set<std::string> waited;
+    for (const FactPtr& fact : incident_.facts) {
+      if (fact->kind == "start_needs_order" && incident_.productions.contains(fact->subject))
+        waited.insert(fact->subject);
+    }
+    if (waited.empty()) return;
+    incident_.remedy += fmt::format(
+        " After an order to start {}, takes, bookings and locks from before this incident may be lost, and "
+        "the "
+        "as-run log may lack cuts from before it too.",
+        in_words(waited));
+  }
+
   void write_congestion() {
     // The alarm says how the gateway hopes to cope, which a cost has proved wrong.
     if (!incident_.costs.empty())
@@ -212,11 +237,16 @@ class Writer {
   void write_outage() {
     std::map<Role, std::size_t> lost;
     std::set<std::string> sites;
+    bool is_needed = false;
     for (const Episode* cause : causes_) {
       const Context& context = cause->facts.front()->context;
       ++lost[context.role];
       sites.insert(first_part(cause->things.front()));
-      for (const Team& team : context.teams) protect(team, context.role, time_of(*cause));
+      for (const Team& team : cause->teams_at(time_of(*cause))) protect(team, context.role, time_of(*cause));
+      if (context.role == Role::kRouter && cause->teams_at(time_of(*cause)).empty())
+        protect(cause->things.front() + " holds no production's seat.", false);
+      else
+        is_needed = true;
     }
     const Role role = lost.begin()->first;
     const Context& context =
@@ -247,7 +277,7 @@ class Writer {
       incident_.remedy = things_.size() > 1 ? "Start them, or mend their network." : kind_.remedy;
       if (role == Role::kVenue && episodes_.stops_a_team(*causes_.front(), time_of(*causes_.front())))
         incident_.remedy.insert(0, "Both twins are down, so cut away from the venue's cameras. ");
-      if (role == Role::kRouter) {
+      if (role == Role::kRouter && is_needed) {
         incident_.remedy +=
             incident_.stops_a_production
                 ? " A router that has restarted waits for both others, so start every one that is down."
@@ -256,6 +286,16 @@ class Writer {
       if (role == Role::kDesk) incident_.remedy += " Outputs stay on air meanwhile.";
     }
     write_blackout();
+    if (const Causes stops = effects_that(&Episode::is_an_orderly_stop); !stops.empty()) {
+      incident_.cause += fmt::format(" {} had been stopped in good order.", in_words(things_of(stops)));
+      if (incident_.end) incident_.remedy = stops.front()->leading_kind().remedy;
+    }
+  }
+
+  Causes effects_that(const auto& is_wanted) const {
+    Causes effects;
+    std::ranges::copy_if(story_.effects, std::back_inserter(effects), is_wanted);
+    return effects;
   }
 
   /// Only routers say that they lost their power. Other nodes may be missed besides.
@@ -270,6 +310,14 @@ class Writer {
       return;
     }
     incident_.cause = ended + " The start is when they last noted that they ran.";
+    std::set<std::string> others =
+        things_of(effects_that([](const Episode* effect) { return effect->trouble == kCrash; }));
+    std::erase_if(others, [&](const std::string& node) { return things_.contains(node); });
+    if (!others.empty()) {
+      const std::string count = counted(std::ssize(others), "other node");
+      incident_.cause += fmt::format(" With them went {}.", count);
+      if (incident_.kind != "hub") incident_.title += ", with " + count;
+    }
     incident_.remedy = kind_.remedy;
   }
 
@@ -279,8 +327,11 @@ class Writer {
     if (role == Role::kRouter) {
       if (!incident_.productions.contains(team.production)) return;
       if (spares < 0) incident_.stops_a_production = true;
+      const bool has_standby = episodes_.working({.members = team.standbys}, time) > 0;
       protect(fmt::format("{}: {} of 3 routers left, {}.", team.production, left,
-                          spares < 0 ? "too few to stay on air" : "and no spare"),
+                          spares < 0    ? "too few to stay on air"
+                          : has_standby ? "until a spare takes the seat"
+                                        : "and no spare"),
               true);
     } else if (role == Role::kDesk) {
       protect(fmt::format("{} of {} left{}.", left, counted(std::ssize(team.members), "desk"),
@@ -332,9 +383,8 @@ class Writer {
 
   /// The times of an incident that is over may take in far more than its cause.
   void write_aftermath() {
-    Causes effects;
     const ShowTime over = std::ranges::max(causes_, {}, &Episode::end)->end;
-    std::ranges::copy_if(story_.effects, std::back_inserter(effects), [&](const Episode* effect) {
+    const Causes effects = effects_that([&](const Episode* effect) {
       return effect->end > over + kAtOnce && story_.is_prolonged_by(*effect);
     });
     if (effects.empty()) return;
@@ -346,10 +396,8 @@ class Writer {
   /// An incident may stand when a part or all of its cause is over.
   void write_recovery() {
     if (incident_.end) return write_aftermath();
-    Causes effects;
-    std::ranges::copy_if(story_.effects, std::back_inserter(effects), [&](const Episode* effect) {
-      return effect->stands && story_.is_prolonged_by(*effect);
-    });
+    const Causes effects = effects_that(
+        [&](const Episode* effect) { return effect->stands && story_.is_prolonged_by(*effect); });
     if (causes_.front()->stands || effects.empty()) {
       std::set<std::string> back = things_of(story_.causes);
       std::erase_if(back, [&](const std::string& thing) { return things_.contains(thing); });
@@ -383,6 +431,7 @@ std::string cost_in_words(const Incident& incident) {
   if (!incident.costs.empty()) parts.push_back(costs_in_words(incident.costs));
   if (!incident.possible_costs.empty()) parts.push_back("perhaps " + costs_in_words(incident.possible_costs));
   if (incident.has_unknown_cost) parts.emplace_back("an unknown number of frames");
+  if (parts.empty() && incident.is_an_orderly_stop) return "all of that time off air";
   if (parts.empty() && incident.stops_a_production) return "frames that are told under another incident";
   if (parts.empty() && incident.may_share_a_cost)
     return "perhaps frames that are told under another incident";

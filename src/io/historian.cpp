@@ -105,7 +105,8 @@ void Historian::follow(const Look& look) {
   if (pulse_) note_pulse(look);
   if (look.time.locked) facts_.expire(look.time.show(look.now));
   for (const auto& [reader, page] : sync_.poll()) send(reader, Topic::kFacts, encode(page));
-  if (self_.role == Role::kDesk) known_.publish({facts_.all(), sync_.is_complete(look.now)});
+  if (self_.role == Role::kDesk)
+    known_.publish({facts_.recent(look.time.show(look.now)), sync_.is_complete(look.now)});
   if (sync_.is_keeper(self_.id) && look.time.locked) log_incidents(look.time.show(look.now));
   save_facts();
 }

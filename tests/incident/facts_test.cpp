@@ -35,13 +35,15 @@ TEST(Witness, DatesFactsAfreshWhenItsClockLocks) {
   EXPECT_EQ(log.all()[0]->start, kDawn);
 }
 
-TEST(FactLog, KeepsThirtyDays) {
+TEST(FactLog, TellsOfThirtyDaysAndLosesNothingToAClockThatWasAhead) {
   FactLog log(1 << 20);
   log.add(fact_of("v1", 1));
   log.add(fact_of("v1", 2, kDawn + 2s));
-  log.expire(kDawn + std::chrono::days(30) + 1s);
-  ASSERT_THAT(log.all(), SizeIs(1));
-  EXPECT_EQ(log.take_forgotten(), std::vector{fact_of("v1", 1).id});
+  const ShowTime later = kDawn + std::chrono::days(30) + 1s;
+  log.expire(later);
+  ASSERT_THAT(log.recent(later), SizeIs(1));
+  EXPECT_EQ(log.recent(later)[0]->id, fact_of("v1", 2).id);
+  EXPECT_THAT(log.recent(kDawn + 1h), SizeIs(2));
 }
 
 TEST(FactLog, ANodeThatSaysTooMuchLosesOnlyItsOwn) {

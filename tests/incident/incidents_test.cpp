@@ -705,11 +705,42 @@ TEST_F(OneFault, AnOutageIsNotDatedByAWitnessThatStartedAfterIt) {
   EXPECT_THAT(at(100), testing::Contains(testing::Field(&Incident::start, kDawn + 20s)));
 }
 
-TEST_F(TwoFaults, KnownBugASecondFaultThatComesSoonAfterIsAnIncidentOfItsOwn) {
+TEST_F(TwoFaults, ASecondFaultThatComesSoonAfterIsAnIncidentOfItsOwn) {
   kill({"london/r3"}, 20, 40);
   kill({"london/desk"}, 24, 80);
-  const std::size_t told = at(100).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, 2), "told");
+  EXPECT_EQ(at(100).size(), 2);
+}
+
+TEST_F(TwoFaults, OfTwoSidecarsKeepTheirOwnNames) {
+  raise("london/receiver", 20, 100, {"hand_off_no_taker", "world/out1/bbc", "Nobody calls."});
+  raise("london/receiver", 21, 100, {"record_failing", "world/out1/record", "The disk is full."});
+  EXPECT_THAT(titles(60), testing::UnorderedElementsAre("No taker for world/out1/bbc",
+                                                        "Nothing is recorded by world/out1/record"));
+}
+
+TEST_F(OneFault, AnOrderlyStopIsOneIncidentThatSaysWhatItCost) {
+  const Names routers{"london/r1", "london/r2", "london/r3"};
+  const auto told = [&] {
+    Facts facts = facts_at(100);
+    for (const std::string& name : routers) {
+      const Fact outage = own_outage(*show, show->nodes.at(id_of(name)), 2, kDawn + 19500ms, kDawn + 40s);
+      facts.push_back(std::make_shared<const Fact>(as_orderly_stop(outage)));
+    }
+    return Incidents(facts, kDawn + 100s).find({}).incidents;
+  };
+  ASSERT_EQ(told().size(), 1);
+  EXPECT_EQ(told()[0].title, "The show was stopped: world");
+  EXPECT_EQ(cost_in_words(told()[0]), "all of that time off air");
+
+  kill(routers, 20, 40);
+  ASSERT_EQ(told().size(), 1);
+  EXPECT_THAT(told()[0].cause, HasSubstr("had been stopped in good order"));
+}
+
+TEST_F(OneFault, AStartThatNeededAnOrderSaysAfterwardsWhatMayBeLost) {
+  kill({"london/r1", "london/r2", "london/r3"}, 20, 40);
+  raise("london/r1", 42, 50, {"start_needs_order", "world", "Two disks are new."});
+  EXPECT_THAT(only(100).remedy, HasSubstr("After an order to start world, takes, bookings and locks"));
 }
 
 TEST_F(TwoFaults, IdleInputsAreNotSaidToHaveTheWrongRateOfAnother) {

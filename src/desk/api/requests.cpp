@@ -129,7 +129,8 @@ template <class Thing>
 const Thing& find_seen(const Grant& grant, const TokenScope& scope, const std::map<Id, Thing>& things,
                        std::string_view kind, const std::string& name, std::string_view place) {
   const Thing* thing = lookup_named(things, name);
-  const bool is_seen = thing == nullptr   ? name.find('/') == std::string::npos || scope.sees_name(name)
+  const bool is_seen = thing == nullptr ? name.find('/') == std::string::npos || name.starts_with("still/") ||
+                                              scope.sees_name(name)
                        : kind == "camera" ? scope.sees_camera(thing->id)
                                           : scope.sees(thing->id);
   if (!is_seen) refuse_sight(grant, kind, name);
@@ -547,13 +548,17 @@ PageEdits read_pages(const Show& show, const Grant& grant, const Json& body) {
       fields.fail("pages",
                   fmt::format("a name needs 1 to {} bytes, with no control character", kMaxPageNameBytes));
     const std::string place = "pages." + page.key();
-    require_names("camera", page.value(), place);
+    Json without_gaps = page.value();
+    if (without_gaps.is_array()) std::erase(without_gaps.get_ref<Json::array_t&>(), Json());
+    require_names("camera", without_gaps, place);
+    const auto find = [&](const std::string& text) {
+      const std::string* name = lookup(names_by_id, text);
+      return find_seen(grant, scope, show.cameras, "camera", name != nullptr ? *name : text, place).id;
+    };
     std::vector<Id>& cameras = pages[page.key()];
     for (const Json& word : page.value()) {
-      const auto& text = word.get_ref<const std::string&>();
-      const std::string* name = lookup(names_by_id, text);
-      const Id id = find_seen(grant, scope, show.cameras, "camera", name != nullptr ? *name : text, place).id;
-      if (cameras.size() == kMaxPageCameras || std::ranges::count(cameras, id) > 0)
+      const Id id = word.is_null() ? Id{} : find(word);
+      if (cameras.size() == kMaxPageCameras || (id != Id{} && std::ranges::count(cameras, id) > 0))
         reject(place, fmt::format("a page has at most {} cameras, each once", kMaxPageCameras));
       cameras.push_back(id);
     }
