@@ -23,14 +23,14 @@ export class AsRun {
       form.querySelectorAll("[type=datetime-local]")
     );
     const checkOrder = () =>
-      until.setCustomValidity(since.valueAsNumber > until.valueAsNumber ? "Until is before From." : "");
+      until.setCustomValidity(since.valueAsNumber > until.valueAsNumber ? "Until is before From." : since.valueAsNumber === until.valueAsNumber ? "Until is left out, so give a later second." : "");
     form.oninput = checkOrder;
     form.onsubmit = (event) => {
       event.preventDefault();
       this.#search = new URLSearchParams();
       for (const { name, type, value } of form.querySelectorAll("input")) {
         if (value.trim())
-          this.#search.set(name, type === "text" ? value.trim() : inUtc(value, name === "until" ? 1000 : 0));
+          this.#search.set(name, type === "text" ? value.trim() : inUtc(value));
       }
       setText("download", this.#search.size > 0 ? "Download these as CSV" : "Download CSV");
       setText("as-run-gap", "");
@@ -126,12 +126,8 @@ export class AsRun {
   }
 }
 
-/**
- * A field for a time has no zone, and every time on the page is in UTC.
- * @param {string} value
- * @param {number} laterMs A search takes in all of its last second.
- */
-const inUtc = (value, laterMs) => new Date(Date.parse(`${value}Z`) + laterMs).toISOString();
+/** A field for a time has no zone, and every time on the page is in UTC. @param {string} value */
+const inUtc = (value) => new Date(`${value}Z`).toISOString();
 
 /** @param {string} route @param {URLSearchParams} search @param {Record<string, string>} more */
 function target(route, search, more = {}) {

@@ -114,7 +114,7 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
     answered_here_.emplace_back(Answer{key, result, reason}, std::move(done));
   };
   // A retry may have been obeyed before a new show file took its camera or output away. The routers know.
-  const bool is_misfit = find_mistake(node_.show(), production, press.action).has_value();
+  const bool is_misfit = press.only_asks || find_mistake(node_.show(), production, press.action).has_value();
   if (is_misfit && (!may_be_retry || !node_.show().productions.contains(production)))
     return answer_here(may_be_retry ? Result::kUnknown : Result::kRefused, Reason::kMalformed);
   if (!node_.timebase().locked) return answer_here(Result::kUnknown, Reason::kNoClock);

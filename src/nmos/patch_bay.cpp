@@ -88,7 +88,7 @@ void PatchBay::restore(const std::string& record) {
   if (!is_provisional(*file_)) save();
 }
 
-void PatchBay::follow(std::string_view twins_record, ShowTime now) {
+bool PatchBay::follow(std::string_view twins_record, ShowTime now) {
   Record told(twins_record);
   PatchBay own = *this;
   PatchBay next = own;
@@ -102,11 +102,13 @@ void PatchBay::follow(std::string_view twins_record, ShowTime now) {
   }
   if (!keys.empty()) next.settle();
   // A connection that gave way here is offered for as long as the twin has it, and mostly gives way again.
-  if ((!keys.empty() || next.called_off_ != called_off_) && next.record() != record()) {
+  const bool is_news = (!keys.empty() || next.called_off_ != called_off_) && next.record() != record();
+  if (is_news) {
     *this = std::move(next);
     save();
   }
   if (!told.damage().empty()) throw Refusal(told.damage());
+  return is_news;
 }
 
 std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {

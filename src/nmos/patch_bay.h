@@ -21,7 +21,8 @@ class PatchBay {
   /// Nothing is saved over a damaged one until the next change.
   void restore(const std::string& record);
   /// Of two connections of one stream, the later stays, unless either twin has called it off.
-  void follow(std::string_view twins_record, ShowTime now = {});
+  /// Returns whether that changed anything.
+  bool follow(std::string_view twins_record, ShowTime now = {});
   /// Of every connection that a control system has made or scheduled. A twin is given it with `now`.
   std::string record(std::optional<ShowTime> now = {}) const {
     return record_of(active_, staged_, called_off_).text(now);

@@ -32,6 +32,8 @@ constexpr Duration kLookoutInterval = 500ms;
 /// A dead machine must not hold up each of many connections.
 constexpr Duration kPassOverTime = 5s;
 constexpr Duration kRequestTime = 2s;
+/// After this long, a client may have given a request up and turned to the twin.
+constexpr Duration kClientsPatience = 1s;
 /// A stop waits about twice this long for the registry, at most.
 constexpr Duration kUnregisterTime = 300ms;
 /// A twin that has been given a change asks with this, and is asked back at once.
@@ -172,6 +174,8 @@ class Server::Parts final : private http::Handler {
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
     changes_.emplace_back(request, std::move(reply));
     neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
+      // This node may have been away. A twin that is known to be silent is not waited for.
+      if (twin_trouble_.get()->empty()) ask_twin("", Neighbours::kLongestWait);
       thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
     });
   }
@@ -191,6 +195,8 @@ class Server::Parts final : private http::Handler {
     const http::Request request = std::move(changes_.front().first);
     const http::Reply reply = std::move(changes_.front().second);
     changes_.pop_front();
+    if (request.arrived < followed_at_ && ArrivedAt::clock::now() - request.arrived > kClientsPatience)
+      return reply(error_response(503, "this request was held up, and the twin has made another change meanwhile"));
     http::Response response = http::failure_response();
     run_or_fail_alone(
         [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });
@@ -360,7 +366,7 @@ class Server::Parts final : private http::Handler {
 
   void follow_twin(const std::string& record) {
     try {
-      bay_.follow(record, platform_.wall());
+      if (bay_.follow(record, platform_.wall())) followed_at_ = ArrivedAt::clock::now();
       twin_trouble_.publish({});
     } catch (const std::exception& error) {
       twin_trouble_.publish(error.what());
@@ -386,6 +392,7 @@ class Server::Parts final : private http::Handler {
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;
   bool is_looking_out_ = false;
+  ArrivedAt followed_at_;  ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.
   std::deque<std::pair<http::Request, http::Reply>> changes_;

@@ -141,7 +141,8 @@ Changes changes_in(const ScheduleState& state, const Command& command) {
 
 const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed) {
   const Remembered* same = lookup(state.answers, key);
-  if (same != nullptr && is_recent(state, *same, pressed)) return same;
+  // The same date is the same press, even if a new rate has since given that frame another time.
+  if (same != nullptr && (key.dated != 0 || is_recent(state, *same, pressed))) return same;
   // Two dates are two presses. If either try has none, nothing tells them apart.
   for (auto found = state.answers.lower_bound({key.id, key.fingerprint});
        found != state.answers.end() && found->first.id == key.id &&

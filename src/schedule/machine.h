@@ -55,6 +55,7 @@ struct Switch {
   // Of a booking that its client dated: `client_of`, and Order::pressed.
   std::uint64_t client = 0;
   ShowTime pressed;
+  ShowTime meant_for;  ///< After a change of rate, the time of the frame that its answer named.
 
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.

@@ -20,15 +20,19 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
         output.cuts[0] = cut;
         continue;
       }
-      takes[{old_frame, cut.id}][id] = cut;
+      Switch& moved = takes[{old_frame, cut.id}][id] = cut;
+      if (moved.meant_for == ShowTime() && old_frame < was.frame_at(kEndOfTime)) moved.meant_for = was.capture(old_frame);
     }
     for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
     for (auto& [sender, last] : output.last_commands) renumber(last.frame, last.tick);
     renumber(output.warm_from, output.first_frame);
   }
   for (const auto& [take, cuts] : takes) {
+    // Rounding at each change would add up.
+    const ShowTime meant_for = cuts.begin()->second.meant_for;
     FrameNumber frame = take.first;
     renumber(frame);
+    if (meant_for > was.capture(past)) frame = rate.frame_from(meant_for);
     // Two may meet at a slower rate. A salvo then moves as a whole.
     for (const auto& [id, cut] : cuts) {
       const Cuts& earlier = state.outputs.at(id).cuts;

@@ -49,6 +49,20 @@ SeenEdits seen_by(const std::filesystem::path& file, const Version& packed, cons
   return {.text = marked_version(text, packed.show)};
 }
 
+/// A `delay_change` names a frame, and at another rate that number is another time.
+void check_delay_changes(const Show& from, const Show& to, ShowTime now) {
+  for (const auto& [id, production] : to.productions) {
+    const Production* was = lookup(from.productions, id);
+    if (from.rate == to.rate || was == nullptr || !was->delay_change || !production.delay_change) continue;
+    const FrameNumber frame = production.delay_change->frame;
+    if (frame == was->delay_change->frame && frame > std::min(from.rate.frame_at(now), to.rate.frame_at(now))) {
+      throw InputError(fmt::format(
+          "the delay_change of {} names a frame of the old rate; take it out, and write delay_ms = {}",
+          production.name, to_ms(production.final_delay())));
+    }
+  }
+}
+
 }  // namespace
 
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
@@ -68,6 +82,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   const ShowPtr from = is_blind ? to : read_show(in_force, {file});
 
   check_new_names(in_force.file, next.file, *from, *to);
+  check_delay_changes(*from, *to, options.now);
   // Each node follows a name that has moved in its own time, so that is no part of this change.
   if (!options.is_off_air)
     check_reload(*with_hosts(in_force, file, next.file.hosts, from), *to, nullptr, options.now);

@@ -21,6 +21,10 @@ class Displays {
   /// change that it is not sure of is said only once, and only of a lamp that it has lit or that turns red.
   std::vector<Buffer> set(const Show& show, const std::vector<Id>& sources, const Lamps& lamps,
                           const IsSure& is_sure);
+  /// Puts out the lamps that it has lit.
+  std::vector<Buffer> darken(const Show& show, const std::vector<Id>& sources) {
+    return set(show, sources, {}, [](Id, Lamp) { return false; });
+  }
   /// Says every display that it is sure of again once in each `period`, evenly spread.
   std::vector<Buffer> refresh(MonoTime now, Duration period, const Show& show,
                               const std::vector<Id>& sources);

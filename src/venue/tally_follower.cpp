@@ -115,7 +115,7 @@ void TallyFollower::light_lamps(MonoTime now) {
 void TallyFollower::darken() {
   for (auto& [to, displays] : listeners_)
     outlet_->send(to,
-                  displays.set(node_.show(), node_.self().api.cameras, {}, [](Id, Lamp) { return false; }));
+                  displays.darken(node_.show(), node_.self().api.cameras));
 }
 
 void TallyFollower::report(MonoTime now, Status& status) const {

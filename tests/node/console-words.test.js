@@ -183,21 +183,14 @@ test("a take that turns out to have aired is no longer called unknown", async ()
   assert.doesNotMatch(await tab.page.innerText("#log"), /unknown/);
 });
 
-test("a search of one second finds its cut, and text in the log stays selected", async () => {
-  const { frame } = await show.take("world/clean", ["v1/cam5"]);
-  const cut = await eventually(
-    async () => (await show.call(`/v1/as-run?from=${frame}&output=world/clean`)).body.cuts[0],
-  );
+test("a search says that Until is left out, and text in a table stays selected", async () => {
   const tab = await open();
   await tab.page.click("a[href='#engineer']");
   await tab.page.locator("#delays td").first().selectText();
   await sleep(2500);
   assert.equal(await tab.page.evaluate(() => String(getSelection()).trim()), "world");
-  for (const name of ["since", "until"])
-    await tab.page.fill(`[name=${name}]`, cut.time.slice(0, 19).replace(/:00$/, ""));
-  const answered = tab.page.waitForResponse(/as-run\?since=/);
-  await tab.page.click("#as-run-search button");
-  assert.match(await (await answered).text(), new RegExp(`"frame":${frame}`));
+  for (const name of ["since", "until"]) await tab.page.fill(`[name=${name}]`, "2027-01-01T12:00:05");
+  assert.match(await tab.page.locator("[name=until]").evaluate((field) => field.validationMessage), /left out/);
 });
 
 test("a page too many is not saved, and a token that is withdrawn is named as the cause", async () => {

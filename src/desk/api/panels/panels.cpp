@@ -173,7 +173,7 @@ std::optional<Panels::Takes> Panels::takes_of(Crosspoints points) {
     const Id numbered = config().cameras[source];
     Sources& sources = takes[output->production].changes[output->id];
     sources.resize(std::max(layers, level + 1), kNotNamed);
-    sources[level] = level < layers ? numbered : sound_for(*output, sources, level - layers, numbered);
+    sources[level] = level < layers ? numbered : sound_for(*output, takes[output->production].changes, level - layers, numbered);
   }
   const auto is_mistaken = [&](const auto& take) {
     return find_mistake(*show_, take.first, take.second).has_value();
@@ -184,12 +184,22 @@ std::optional<Panels::Takes> Panels::takes_of(Crosspoints points) {
 
 /// A panel that takes all levels sends a connect for each. Sound that is sent where the picture is going
 /// follows it, so such a take ends a breakaway.
-Id Panels::sound_for(const Output& output, const Sources& sources, std::size_t level, Id source) {
+Id Panels::sound_for(const Output& output, const Changes& changes, std::size_t level, Id source) {
   const SoundLevel& config = output.sound.at(level);
-  const std::vector<Id> on_air = routed(context_.desk_handle.snapshot(), output.id);
+  const Snapshot snapshot = context_.desk_handle.snapshot();
+  const std::vector<Id> on_air = routed(snapshot, output.id);
   Id picture = config.layer < on_air.size() ? on_air[config.layer] : Id{};
-  if (const Id* asked = lookup(destinations_[output.id].asked, config.layer)) picture = *asked;
-  if (sources.at(config.layer) != kNotNamed) picture = sources[config.layer];
+  // A follower's picture goes with its leader's, unless it is locked or sent elsewhere.
+  const OutputView* view = snapshot.view(output);
+  std::vector movers{output.id};
+  if (output.leader != Id{} && (view == nullptr || view->locked_by.empty())) movers = {output.leader, output.id};
+  for (const Id mover : movers) {
+    if (const Id* asked = lookup(destinations_[mover].asked, config.layer)) picture = *asked;
+  }
+  for (const Id mover : movers) {
+    const Sources* sources = lookup(changes, mover);
+    if (sources != nullptr && sources->at(config.layer) != kNotNamed) picture = sources->at(config.layer);
+  }
   if (config.follow != Follow::kNothing && source == picture) return kFollow;
   const Camera* camera = lookup(show_->cameras, source);
   return camera != nullptr && camera->sound != Id{} ? camera->sound : source;

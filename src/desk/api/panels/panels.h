@@ -80,7 +80,7 @@ class Panels {
   /// takes all levels sends the same to every output.
   std::optional<Takes> takes_of(Crosspoints points);
   /// What to put on a sound level, for a connect of that camera or sound that comes with those `sources`.
-  Id sound_for(const Output& output, const Sources& sources, std::size_t level, Id source);
+  Id sound_for(const Output& output, const Changes& changes, std::size_t level, Id source);
   /// Once every take is answered, and if the panel is still there, says what has been cut.
   void cut(const Panel& panel, const Takes& takes, ArrivedAt arrived,
            const std::function<void(const Panel&, Outcome)>& done);

@@ -8,19 +8,22 @@ constexpr Duration kRefreshPeriod = 1s;
 /// A desk that starts hears of its productions one by one. One that it has not heard by then is down.
 constexpr Duration kAllHeardWithin = 2s;
 
-bool has_second_desk(const Show& show, const Address& lamps) {
+std::int64_t desks_of(const Show& show, const Address& lamps) {
   const auto works_them = [&](const auto& node) {
     return node.second.role == Role::kDesk &&
            std::ranges::count(node.second.api.tally, lamps, &TallyConfig::to) > 0;
   };
-  return std::ranges::count_if(show.nodes, works_them) > 1;
+  return std::ranges::count_if(show.nodes, works_them);
 }
 
-/// The cameras that this production could put on air, at first hand or through a cascade.
+/// The cameras and sounds that this production could put on air, at first hand or through a cascade.
 void add_cameras_of(const Show& show, Id production, std::set<Id>& cameras) {
   for (const Id each : with_upstream(show, {production})) {
-    for (const Id venue : show.productions.at(each).venues)
-      cameras.insert(show.sites.at(venue).cameras.begin(), show.sites.at(venue).cameras.end());
+    for (const Id id : show.productions.at(each).venues) {
+      const Site& venue = show.sites.at(id);
+      cameras.insert(venue.cameras.begin(), venue.cameras.end());
+      cameras.insert(venue.sounds.begin(), venue.sounds.end());
+    }
   }
 }
 
@@ -37,6 +40,14 @@ std::set<Id> cameras_of_others(const Show& show, const TallyConfig& own) {
   return cameras;
 }
 
+/// Bookings may have been cancelled since.
+void forget_cuts_after(FrameNumber frame, Routing& routing) {
+  for (auto& [flow, crosspoints] : routing) {
+    auto& program = crosspoints.program;
+    if (!program.empty()) program.erase(program.upper_bound(std::max(frame, program.begin()->first)), program.end());
+  }
+}
+
 }  // namespace
 
 Tally::Tally(ApiContext& context, Node& desk) : context_(context) {
@@ -44,7 +55,21 @@ Tally::Tally(ApiContext& context, Node& desk) : context_(context) {
   context_.thread.every(kUpdatePeriod, [this] { update(); });
 }
 
+void Tally::darken_those_that_left() {
+  const Show& show = *context_.desk_handle.show();
+  const ApiConfig& api = context_.self().api;
+  const auto has_left = [&](const auto& listener) {
+    return std::ranges::count(api.tally, listener.first, &TallyConfig::to) == 0;
+  };
+  for (auto& listener : listeners_) {
+    if (has_left(listener) && desks_of(show, listener.first) == 0)
+      sender_->send(listener.first, listener.second.displays.darken(show, api.cameras));
+  }
+  std::erase_if(listeners_, has_left);
+}
+
 void Tally::update() {
+  darken_those_that_left();
   const ApiConfig& api = context_.self().api;
   sender_->forget_all_but(api.tally);
   if (api.tally.empty()) return;
@@ -60,6 +85,7 @@ void Tally::update() {
     }
     for (const Id production : listener.productions) {
       context_.desk_handle.follow(production);
+      if (snapshot.is_live(production)) listener.live_at[production] = snapshot.frame().value_or(0);
       has_news |= listener.lookout.has_news(snapshot, show.productions.at(production));
     }
     // A cut upstream changes the lamps only when it has come through the cascade, which no lookout sees.
@@ -77,13 +103,20 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
   bool has_heard_all = true;
   std::size_t live = 0;
   Routing last_heard;
+  std::set<Id> unheard;  // A production that has yet to be heard may have these on air.
   std::set<Id> contested = cameras_of_others(show, config);  // Another desk may know these to be on air.
   for (const Id production : listener.productions) {
     const Watched* watched = lookup(*snapshot.views, production);
-    has_heard_all = has_heard_all && watched != nullptr && watched->view->changed != 0;
-    if (watched != nullptr) add_routing(show, show.productions.at(production), *watched->view, last_heard);
+    if (watched == nullptr || watched->view->changed == 0) {
+      has_heard_all = false;
+      add_cameras_of(show, production, unheard);
+    }
+    Routing own;
+    if (watched != nullptr) add_routing(show, show.productions.at(production), *watched->view, own);
+    if (!snapshot.is_live(production)) forget_cuts_after(listener.live_at[production], own);
+    last_heard.merge(own);
     live += snapshot.is_live(production) ? 1 : 0;
-    if (!snapshot.is_live(production) && has_second_desk(show, config.to))
+    if (!snapshot.is_live(production) && desks_of(show, config.to) > 1)
       add_cameras_of(show, production, contested);
   }
   if (live > 0 && !listener.first_heard) listener.first_heard = snapshot.taken;
@@ -101,7 +134,7 @@ void Tally::tell_changes(const Snapshot& snapshot, const TallyConfig& config, Li
   const auto is_sure = [&](Id source, Lamp lamp) {
     if (lamp != Lamp::kRed && contested.contains(source)) return false;
     // A desk that has just started must not put out lamps of which it knows nothing yet.
-    if (lamp == Lamp::kOff) return has_heard_all && (live > 0 || listener.productions.empty());
+    if (lamp == Lamp::kOff) return !unheard.contains(source) && (live > 0 || listener.productions.empty());
     const Lamp* by_the_live = lookup(confirmed, source);
     return by_the_live != nullptr && *by_the_live == lamp && (lamp == Lamp::kRed || !listener.is_starting);
   };

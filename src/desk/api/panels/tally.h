@@ -19,11 +19,13 @@ class Tally {
     bool has_cascade = false;
     std::optional<MonoTime> first_heard;  ///< When one of them was first live.
     bool is_starting = true;
+    std::map<Id, FrameNumber> live_at;  ///< By production, the frame being captured when it was last live.
     ViewEvents lookout;
     Displays displays;
   };
 
   void update();
+  void darken_those_that_left();
   void tell_changes(const Snapshot& snapshot, const TallyConfig& config, Listener& listener);
 
   ApiContext& context_;

@@ -1,0 +1,136 @@
+#include "desk/api/readings.h"
+
+#include "wire/codec.h"
+
+namespace framelock {
+namespace {
+
+bool mean_the_same(const Press& one, const Press& other) {
+  // A named salvo means whatever the file gives it.
+  return !one.salvo.empty() || (one.production == other.production && encode(one.action) == encode(other.action));
+}
+
+Press only_asking(Press press) {
+  press.only_asks = press.may_be_misread = true;
+  return press;
+}
+
+class Reader {
+ public:
+  Reader(const DeskHandle& desk, const Grant& grant, std::string_view type, const Json& body)
+      : desk_(desk), grant_(grant), type_(type), body_(body) {}
+
+  /// It is read by the file that was in use at the press.
+  Readings dated(const Press& unread) const {
+    const auto& formers = desk_.former_shows();
+    std::optional<Press> retry;
+    for (auto at = formers.size(); at-- > 0;) {
+      const Show& show = *formers[at].show;
+      std::optional<Press> press = read_if_possible(show);
+      const FrameNumber last_frame = frame_at(show, formers[at].ended);
+      if (!press || *press->pressed_frame > last_frame) continue;
+      if (*press->pressed_frame == last_frame) {
+        if (press->sequence) retry = std::move(press);
+        continue;
+      }
+      // A desk that was away got the next file late. Its client may have had either.
+      const Show& next = at == 0 ? *desk_.show() : *formers[at - 1].show;
+      const bool was_outdated = *press->pressed_frame > show.rate.frame_at(next.applied_at + kUsualPatience);
+      const std::optional<Press> rival = was_outdated ? read_if_possible(next) : std::nullopt;
+      return rival && !mean_the_same(*press, *rival) ? in_doubt({*press, *rival}) : read_by(show, *std::move(press));
+    }
+    try {
+      return read_by(*desk_.show(), read(*desk_.show()));
+    } catch (const ApiError& error) {
+      if (retry) return {{*std::move(retry)}};
+      // The file that could read it may be gone. With no action, the desk calls it `unknown`.
+      if (may_lack_a_name(error) && unread.sequence && predates_the_desk(unread)) return {{unread}};
+      throw;
+    }
+  }
+
+  /// It is read by the present file, but may be the retry of one that an earlier file read.
+  Readings undated(const Press& unread) const {
+    Readings readings;
+    std::exception_ptr refusal;
+    try {
+      readings.presses.push_back(read(*desk_.show()));
+    } catch (const ApiError& error) {
+      if (!unread.sequence || !may_lack_a_name(error)) throw;
+      refusal = std::current_exception();
+      readings.doubt = {{"reason", error.what()}};
+    }
+    for (const DeskHandle::FormerShow& former : desk_.former_shows()) {
+      if (desk_.now() >= former.ended + (unread.sequence ? kAnswerLife : kUsualPatience)) break;
+      const std::optional<Press> before = read_if_possible(*former.show);
+      if (!before || std::ranges::any_of(readings.presses, std::bind_front(mean_the_same, *before))) continue;
+      // It may have been pressed before that reload.
+      if (!refusal && desk_.now() < former.ended + kUsualPatience)
+        reject(type_, "a reload has just given one of its names to something else; check it, and send it again");
+      readings.presses.push_back(only_asking(*before));
+      readings.presses.front().may_be_misread = true;
+    }
+    if (readings.presses.empty()) std::rethrow_exception(refusal);
+    return readings;
+  }
+
+ private:
+  /// A name that has gone is outside a narrow token's sight.
+  static bool may_lack_a_name(const ApiError& error) { return error.status == 400 || error.status == 403; }
+
+  static Readings in_doubt(std::deque<Press> presses) {
+    std::ranges::transform(presses, presses.begin(), only_asking);
+    return {std::move(presses),
+            {{"result", "unknown"},
+             {"reason", "this desk cannot tell what its names meant at the press, since the show file has changed"}}};
+  }
+
+  Press read(const Show& show) const { return read_press(show, grant_, type_, body_, desk_.snapshot().frame()); }
+
+  std::optional<Press> read_if_possible(const Show& show) const try {
+    return read(show);
+  } catch (const ApiError&) {
+    return std::nullopt;
+  }
+
+  /// It may have been pressed under a still earlier file, which this desk never had.
+  Readings read_by(const Show& show, Press press) const {
+    if (!predates_the_desk(press)) return {{std::move(press)}};
+    if (show.version > 1 && *press.pressed_frame < show.rate.frame_at(show.applied_at)) return in_doubt({press});
+    press.may_be_misread = press.sequence.has_value();
+    return {{std::move(press)}};
+  }
+
+  FrameNumber frame_at(const Show& show, MonoTime time) const {
+    return show.rate.frame_at(desk_.best_time() - (desk_.now() - time));
+  }
+
+  bool predates_the_desk(const Press& press) const {
+    return press.pressed_frame <= frame_at(*desk_.show(), desk_.started());
+  }
+
+  const DeskHandle& desk_;
+  const Grant& grant_;
+  std::string_view type_;
+  const Json& body_;
+};
+
+}  // namespace
+
+Readings readings_of(const DeskHandle& desk, const Grant& grant, std::string_view type, const Json& body) {
+  const Reader reader(desk, grant, type, body);
+  const Press unread = read_name_and_date(*desk.show(), grant, body);
+  return unread.pressed_frame ? reader.dated(unread) : reader.undated(unread);
+}
+
+void submit_in_turn(DeskHandle& desk, std::deque<Press> presses, ArrivedAt arrived,
+                    std::function<void(const Answer&)> done) {
+  Press first = std::move(presses.front());
+  presses.pop_front();
+  desk.submit(std::move(first), arrived, [&desk, rest = std::move(presses), arrived, done = std::move(done)](const Answer& answer) {
+    if (rest.empty() || answer.reason != Reason::kForgotten) return done(answer);
+    submit_in_turn(desk, rest, arrived, done);
+  });
+}
+
+}  // namespace framelock
