@@ -23,14 +23,19 @@ export class AsRun {
       form.querySelectorAll("[type=datetime-local]")
     );
     const checkOrder = () =>
-      until.setCustomValidity(since.valueAsNumber > until.valueAsNumber ? "Until is before From." : since.valueAsNumber === until.valueAsNumber ? "Until is left out, so give a later second." : "");
+      until.setCustomValidity(
+        since.valueAsNumber > until.valueAsNumber
+          ? "Until is before From."
+          : since.valueAsNumber === until.valueAsNumber
+            ? "Until is left out, so give a later second."
+            : "",
+      );
     form.oninput = checkOrder;
     form.onsubmit = (event) => {
       event.preventDefault();
       this.#search = new URLSearchParams();
       for (const { name, type, value } of form.querySelectorAll("input")) {
-        if (value.trim())
-          this.#search.set(name, type === "text" ? value.trim() : inUtc(value));
+        if (value.trim()) this.#search.set(name, type === "text" ? value.trim() : inUtc(value));
       }
       setText("download", this.#search.size > 0 ? "Download these as CSV" : "Download CSV");
       setText("as-run-gap", "");

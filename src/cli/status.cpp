@@ -192,7 +192,8 @@ void add_status(CLI::App& app) {
   const CLI::Option* all =
       status->add_flag("--all-paths")->description("List every pair of nodes, not one for each two sites");
   status->callback([=, desk = std::make_shared<DeskClient>(*status)] {
-    const std::string body = desk->get(*as_json ? "/v1/status" : "/v1/status?metric=seat&metric=seat_wanted").body;
+    const std::string body =
+        desk->get(*as_json ? "/v1/status" : "/v1/status?metric=seat&metric=seat_wanted").body;
     if (*as_json) return fmt::print("{}\n", body);
     print_status(json::parse(body), static_cast<bool>(*all));
   });

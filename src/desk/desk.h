@@ -40,7 +40,7 @@ struct Press {
   std::optional<ShowTime> pressed_time;  ///< Within `pressed_frame`, if the client says when.
   bool may_be_misread = false;           ///< As in Command.
   bool only_own = false;                 ///< Likewise.
-  bool only_asks = false;  ///< It may get the answer to an earlier try, but must not be obeyed.
+  bool only_asks = false;                ///< It may get the answer to an earlier try, but must not be obeyed.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.

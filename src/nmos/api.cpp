@@ -190,6 +190,10 @@ bool is_accepted_change(const NodeConfig& node, const http::Request& request) {
                         : std::ranges::count(accept, *peer) > 0;
 }
 
+http::Response refusal_response(const Refusal& refusal) {
+  return http::json_response(refusal.status, error_of(refusal));
+}
+
 http::Response sent_response(std::span<const SentStream> streams) {
   Json list = Json::array();
   for (const SentStream& sent : streams) {
@@ -217,7 +221,7 @@ http::Response answer(PatchBay& bay, const Resources& resources, const http::Req
   try {
     return Exchange(bay, resources, request, now, elsewhere).answer();
   } catch (const Refusal& refusal) {
-    return http::json_response(refusal.status, error_of(refusal));
+    return refusal_response(refusal);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/http.h"
+#include "nmos/refusal.h"
 #include "nmos/resources.h"
 
 namespace framelock::nmos {
@@ -21,5 +22,7 @@ http::Response answer(PatchBay& bay, const Resources& resources, const http::Req
 http::Response sent_response(std::span<const SentStream> streams);
 /// Reads that receiver's answer at kSentPath. Throws if it is no such answer.
 std::vector<SentStream> read_sent(std::string_view text, Id receiver);
+
+http::Response refusal_response(const Refusal& refusal);
 
 }  // namespace framelock::nmos

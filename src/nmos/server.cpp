@@ -196,7 +196,8 @@ class Server::Parts final : private http::Handler {
     const http::Reply reply = std::move(changes_.front().second);
     changes_.pop_front();
     if (request.arrived < followed_at_ && ArrivedAt::clock::now() - request.arrived > kClientsPatience)
-      return reply(error_response(503, "this request was held up, and the twin has made another change meanwhile"));
+      return reply(
+          refusal_response(Refusal("it was held up, and the twin has made another change meanwhile", 503)));
     http::Response response = http::failure_response();
     run_or_fail_alone(
         [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });

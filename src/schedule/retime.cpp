@@ -21,7 +21,8 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
         continue;
       }
       Switch& moved = takes[{old_frame, cut.id}][id] = cut;
-      if (moved.meant_for == ShowTime() && old_frame < was.frame_at(kEndOfTime)) moved.meant_for = was.capture(old_frame);
+      if (moved.meant_for == ShowTime() && old_frame < was.frame_at(kEndOfTime))
+        moved.meant_for = was.capture(old_frame);
     }
     for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
     for (auto& [sender, last] : output.last_commands) renumber(last.frame, last.tick);

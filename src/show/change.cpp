@@ -55,7 +55,8 @@ void check_delay_changes(const Show& from, const Show& to, ShowTime now) {
     const Production* was = lookup(from.productions, id);
     if (from.rate == to.rate || was == nullptr || !was->delay_change || !production.delay_change) continue;
     const FrameNumber frame = production.delay_change->frame;
-    if (frame == was->delay_change->frame && frame > std::min(from.rate.frame_at(now), to.rate.frame_at(now))) {
+    if (frame == was->delay_change->frame &&
+        frame > std::min(from.rate.frame_at(now), to.rate.frame_at(now))) {
       throw InputError(fmt::format(
           "the delay_change of {} names a frame of the old rate; take it out, and write delay_ms = {}",
           production.name, to_ms(production.final_delay())));
@@ -82,7 +83,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   const ShowPtr from = is_blind ? to : read_show(in_force, {file});
 
   check_new_names(in_force.file, next.file, *from, *to);
-  check_delay_changes(*from, *to, options.now);
+  check_delay_changes(*from, *to, options.now.value_or(ShowTime()));
   // Each node follows a name that has moved in its own time, so that is no part of this change.
   if (!options.is_off_air)
     check_reload(*with_hosts(in_force, file, next.file.hosts, from), *to, nullptr, options.now);

@@ -114,8 +114,7 @@ void TallyFollower::light_lamps(MonoTime now) {
 
 void TallyFollower::darken() {
   for (auto& [to, displays] : listeners_)
-    outlet_->send(to,
-                  displays.darken(node_.show(), node_.self().api.cameras));
+    outlet_->send(to, displays.darken(node_.show(), node_.self().api.cameras));
 }
 
 void TallyFollower::report(MonoTime now, Status& status) const {

@@ -190,7 +190,12 @@ test("a search says that Until is left out, and text in a table stays selected",
   await sleep(2500);
   assert.equal(await tab.page.evaluate(() => String(getSelection()).trim()), "world");
   for (const name of ["since", "until"]) await tab.page.fill(`[name=${name}]`, "2027-01-01T12:00:05");
-  assert.match(await tab.page.locator("[name=until]").evaluate((field) => field.validationMessage), /left out/);
+  assert.match(
+    await tab.page
+      .locator("[name=until]")
+      .evaluate((/** @type {HTMLInputElement} */ field) => field.validationMessage),
+    /left out/,
+  );
 });
 
 test("a page too many is not saved, and a token that is withdrawn is named as the cause", async () => {

@@ -42,12 +42,13 @@ void ApiContext::command(const std::string& token_hash, const Grant& grant, std:
     press.connection = way_in.connection;
     press.token_hash = token_hash;
   }
-  submit_in_turn(desk_handle, std::move(readings.presses), way_in.arrived,
-                 [this, is_take = type == "take", doubt = readings.doubt, done = std::move(done)](const Answer& answer) {
-                   Json report = report_answer(*desk_handle.show(), is_take, answer);
-                   if (answer.reason == Reason::kMalformed && doubt.is_object()) report.update(doubt);
-                   done(std::move(report));
-                 });
+  submit_in_turn(
+      desk_handle, std::move(readings.presses), way_in.arrived,
+      [this, is_take = type == "take", doubt = readings.doubt, done = std::move(done)](const Answer& answer) {
+        Json report = report_answer(*desk_handle.show(), is_take, answer);
+        if (answer.reason == Reason::kMalformed && doubt.is_object()) report.update(doubt);
+        done(std::move(report));
+      });
 }
 
 }  // namespace framelock

@@ -7,7 +7,8 @@ namespace {
 
 bool mean_the_same(const Press& one, const Press& other) {
   // A named salvo means whatever the file gives it.
-  return !one.salvo.empty() || (one.production == other.production && encode(one.action) == encode(other.action));
+  return !one.salvo.empty() ||
+         (one.production == other.production && encode(one.action) == encode(other.action));
 }
 
 Press only_asking(Press press) {
@@ -37,7 +38,8 @@ class Reader {
       const Show& next = at == 0 ? *desk_.show() : *formers[at - 1].show;
       const bool was_outdated = *press->pressed_frame > show.rate.frame_at(next.applied_at + kUsualPatience);
       const std::optional<Press> rival = was_outdated ? read_if_possible(next) : std::nullopt;
-      return rival && !mean_the_same(*press, *rival) ? in_doubt({*press, *rival}) : read_by(show, *std::move(press));
+      return rival && !mean_the_same(*press, *rival) ? in_doubt({*press, *rival})
+                                                     : read_by(show, *std::move(press));
     }
     try {
       return read_by(*desk_.show(), read(*desk_.show()));
@@ -66,7 +68,8 @@ class Reader {
       if (!before || std::ranges::any_of(readings.presses, std::bind_front(mean_the_same, *before))) continue;
       // It may have been pressed before that reload.
       if (!refusal && desk_.now() < former.ended + kUsualPatience)
-        reject(type_, "a reload has just given one of its names to something else; check it, and send it again");
+        reject(type_,
+               "a reload has just given one of its names to something else; check it, and send it again");
       readings.presses.push_back(only_asking(*before));
       readings.presses.front().may_be_misread = true;
     }
@@ -82,10 +85,13 @@ class Reader {
     std::ranges::transform(presses, presses.begin(), only_asking);
     return {std::move(presses),
             {{"result", "unknown"},
-             {"reason", "this desk cannot tell what its names meant at the press, since the show file has changed"}}};
+             {"reason",
+              "this desk cannot tell what its names meant at the press, since the show file has changed"}}};
   }
 
-  Press read(const Show& show) const { return read_press(show, grant_, type_, body_, desk_.snapshot().frame()); }
+  Press read(const Show& show) const {
+    return read_press(show, grant_, type_, body_, desk_.snapshot().frame());
+  }
 
   std::optional<Press> read_if_possible(const Show& show) const try {
     return read(show);
@@ -96,7 +102,8 @@ class Reader {
   /// It may have been pressed under a still earlier file, which this desk never had.
   Readings read_by(const Show& show, Press press) const {
     if (!predates_the_desk(press)) return {{std::move(press)}};
-    if (show.version > 1 && *press.pressed_frame < show.rate.frame_at(show.applied_at)) return in_doubt({press});
+    if (show.version > 1 && *press.pressed_frame < show.rate.frame_at(show.applied_at))
+      return in_doubt({press});
     press.may_be_misread = press.sequence.has_value();
     return {{std::move(press)}};
   }
@@ -127,10 +134,11 @@ void submit_in_turn(DeskHandle& desk, std::deque<Press> presses, ArrivedAt arriv
                     std::function<void(const Answer&)> done) {
   Press first = std::move(presses.front());
   presses.pop_front();
-  desk.submit(std::move(first), arrived, [&desk, rest = std::move(presses), arrived, done = std::move(done)](const Answer& answer) {
-    if (rest.empty() || answer.reason != Reason::kForgotten) return done(answer);
-    submit_in_turn(desk, rest, arrived, done);
-  });
+  desk.submit(std::move(first), arrived,
+              [&desk, rest = std::move(presses), arrived, done = std::move(done)](const Answer& answer) {
+                if (rest.empty() || answer.reason != Reason::kForgotten) return done(answer);
+                submit_in_turn(desk, rest, arrived, done);
+              });
 }
 
 }  // namespace framelock

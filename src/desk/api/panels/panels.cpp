@@ -173,7 +173,9 @@ std::optional<Panels::Takes> Panels::takes_of(Crosspoints points) {
     const Id numbered = config().cameras[source];
     Sources& sources = takes[output->production].changes[output->id];
     sources.resize(std::max(layers, level + 1), kNotNamed);
-    sources[level] = level < layers ? numbered : sound_for(*output, takes[output->production].changes, level - layers, numbered);
+    sources[level] = level < layers
+                         ? numbered
+                         : sound_for(*output, takes[output->production].changes, level - layers, numbered);
   }
   const auto is_mistaken = [&](const auto& take) {
     return find_mistake(*show_, take.first, take.second).has_value();
@@ -192,7 +194,8 @@ Id Panels::sound_for(const Output& output, const Changes& changes, std::size_t l
   // A follower's picture goes with its leader's, unless it is locked or sent elsewhere.
   const OutputView* view = snapshot.view(output);
   std::vector movers{output.id};
-  if (output.leader != Id{} && (view == nullptr || view->locked_by.empty())) movers = {output.leader, output.id};
+  if (output.leader != Id{} && (view == nullptr || view->locked_by.empty()))
+    movers = {output.leader, output.id};
   for (const Id mover : movers) {
     if (const Id* asked = lookup(destinations_[mover].asked, config.layer)) picture = *asked;
   }

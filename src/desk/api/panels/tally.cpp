@@ -44,7 +44,8 @@ std::set<Id> cameras_of_others(const Show& show, const TallyConfig& own) {
 void forget_cuts_after(FrameNumber frame, Routing& routing) {
   for (auto& [flow, crosspoints] : routing) {
     auto& program = crosspoints.program;
-    if (!program.empty()) program.erase(program.upper_bound(std::max(frame, program.begin()->first)), program.end());
+    if (!program.empty())
+      program.erase(program.upper_bound(std::max(frame, program.begin()->first)), program.end());
   }
 }
 
