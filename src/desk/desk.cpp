@@ -70,6 +70,7 @@ struct Desk::Parts {
   AsRunFetches as_run;
   ProxyClient proxies;
   std::uint64_t bad_messages = 0;
+  std::map<Id, std::uint64_t> last_versions;  ///< Of the show, by node.
 };
 
 Desk::Desk(NodeSetup setup) : Node(std::move(setup)), parts_(std::make_unique<Parts>(*this)) {}
@@ -150,7 +151,9 @@ void Desk::on_status(MonoTime now, Status& status) {
   add_seats(catalogue_of(show()));
   // A node that is silent cannot say these of itself.
   for (const auto& [id, node] : show().nodes) {
-    if (const std::uint64_t version = link(now, id).versions.in_use; version > 0)
+    std::uint64_t& version = parts_->last_versions[id];
+    if (const LinkHealth& health = link(now, id); health.up) version = health.versions.in_use;
+    if (version > 0)
       status.add("peer_show_version", {{"peer", node.name}}, static_cast<double>(version));
   }
   for (const auto& [id, output] : show().outputs) {

@@ -126,8 +126,13 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
     if (is_scheduled(stream.key) && is_void(staged_[stream.key]))
       staged_.erase(keys.emplace_back(stream.key));
     for (const Part part : {Part::kReplaced, Part::kActive}) {
-      const auto made = record.find(stream, part);
-      if (!made || is_void(*made) || !outranks(stream, *made, active(stream))) continue;
+      auto made = record.find(stream, part);
+      if (!made || is_void(*made)) continue;
+      if (Connection* const own = lookup(active_, stream.key); own != nullptr && part == Part::kActive) {
+        if (own->complete_from(*made)) keys.push_back(stream.key);
+        made->complete_from(*own);
+      }
+      if (!outranks(stream, *made, active(stream))) continue;
       if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);
       set_active(keys.emplace_back(stream.key), *made);
     }

@@ -57,6 +57,7 @@ Json entry_of(const Stream& stream, const Connection& connection) {
              {"gave_way", connection.gave_way},
              {"order", time_text(connection.order)},
              {"active", to_json(stream, connection)}};
+  if (!connection.unconnected.empty()) entry["unconnected"] = connection.unconnected;
   for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
     const LegInFile& words = stream.in_file[leg];
     entry["in_file"].push_back(fmt::format("{},{},{}", words.to, words.from, words.interface));
@@ -72,12 +73,16 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
   Json active = entry.at("active");
   Json legs = to_json(stream, as_in_file(stream))["transport_params"];
   std::set<std::size_t> kept;
+  std::set<std::size_t> unconnected;
+  const auto were_unconnected = entry.value("unconnected", std::set<std::size_t>());
   for (std::size_t leg = 0; leg < legs.size(); ++leg) {
+    unconnected.insert(leg);
     for (std::size_t then = 0; then < in_file.size(); ++then) {
       const Json& params = active.at("transport_params").at(then);
       if (!is_same_leg(stream, leg, read_words(in_file[then]), params)) continue;
       legs[leg] = params;
       kept.insert(leg);
+      if (!were_unconnected.contains(then)) unconnected.erase(leg);
       // The release whose entries have no order wrote loopback for a wildcard.
       if (!entry.contains("order") && stream.legs[leg].is_at_any_address &&
           is_loopback(Address::parse_ip(params.at("interface_ip").get<std::string>()).value()))
@@ -85,8 +90,8 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
     }
   }
   const bool has_format = entry.at("format") == format_and_rate(stream, stream.rate);
-  // Earlier releases saved a `half_rate` camera's under the show's rate.
-  const bool may_be_made = has_format || entry.at("format") == format_and_rate(stream, stream.shows_rate);
+  // Only an input's connection can state a format. Earlier releases saved a `half_rate` camera's under the show's rate.
+  const bool may_be_made = has_format || stream.is_sender() || entry.at("format") == format_and_rate(stream, stream.shows_rate);
   if (kept.empty() || (part == Record::Part::kScheduled && !may_be_made)) return std::nullopt;
   active["transport_params"] = legs;
   if (!has_format) active["transport_file"]["data"] = nullptr;
@@ -98,6 +103,7 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
     throw Refusal("it has no time");
   connection.order =
       entry.contains("order") ? ShowTime(read_time(entry["order"])) : connection.activation.time;
+  connection.unconnected = std::move(unconnected);
   if (kept.size() < legs.size()) connection.note_loss();
   if (!connection.is_enabled || !std::ranges::all_of(connection.legs, &Leg::is_enabled))
     connection.gave_way = entry.value("gave_way", "");

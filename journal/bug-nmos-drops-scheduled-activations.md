@@ -1,0 +1,13 @@
+# Scheduled NMOS activations were dropped
+
+**Found by** the test of clients and connectors.
+
+**How it showed.** One was refused for an address that its holder had left, while a third receiver was silent. Another went with a new `fps`, with no alarm.
+
+**Cause.** Answers from before the request were taken up after it. A sender's activation was tied to a format that it never states.
+
+**Fix.** A look round is thrown away if a change came meanwhile. A sender's activation outlasts any format.
+
+**Test.** The cases `scheduled_activation_is_refused_for_an_address_that_was_left` and `new_rate_drops_a_scheduled_activation`.
+
+**Cost.** Nothing that was measured.
