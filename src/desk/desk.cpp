@@ -153,8 +153,7 @@ void Desk::on_status(MonoTime now, Status& status) {
   for (const auto& [id, node] : show().nodes) {
     std::uint64_t& version = parts_->last_versions[id];
     if (const LinkHealth& health = link(now, id); health.up) version = health.versions.in_use;
-    if (version > 0)
-      status.add("peer_show_version", {{"peer", node.name}}, static_cast<double>(version));
+    if (version > 0) status.add("peer_show_version", {{"peer", node.name}}, static_cast<double>(version));
   }
   for (const auto& [id, output] : show().outputs) {
     const auto declare = [&](const auto& sidecars, const char* kind) {

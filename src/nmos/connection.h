@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "nmos/stream.h"
 
@@ -43,17 +44,17 @@ struct Connection {
   Activation activation;
   /// Of two connections, the later stays. It is after that of the one replaced, whatever the clock says.
   ShowTime order;
-  std::string gave_way;  ///< Why the node has switched it off, or one of its legs, if it has.
+  std::string gave_way;               ///< Why the node has switched it off, or one of its legs, if it has.
   std::set<std::size_t> unconnected;  ///< Legs that the show file has added or changed since.
 
   /// Takes the legs that only `other` has had connected, as when two receivers become twins. True if any.
   bool complete_from(const Connection& other) {
     return std::erase_if(unconnected, [&](std::size_t leg) {
-      if (other.unconnected.contains(leg)) return false;
-      legs.at(leg) = other.legs.at(leg);
-      legs[leg].is_enabled = other.is_on(leg);
-      return true;
-    }) > 0;
+             if (other.unconnected.contains(leg)) return false;
+             legs.at(leg) = other.legs.at(leg);
+             legs[leg].is_enabled = other.is_on(leg);
+             return true;
+           }) > 0;
   }
   bool is_on(std::size_t leg) const { return is_enabled && legs.at(leg).is_enabled; }
   /// This node's show file has cost it a leg or both, so a twin's copy that is whole outranks it.

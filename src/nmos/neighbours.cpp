@@ -37,15 +37,23 @@ std::vector<SentStream> Neighbours::ask(const Show& show, Id self, bool is_back)
       asked[id] = std::async(std::launch::async | std::launch::deferred, ask_one, &node);
   }
   NeighboursAnswers answers;
+  heard_.clear();
   for (auto& [id, answer] : asked) {
     try {
       answers.emplace(id, answer.get());
+      heard_.push_back(id);
     } catch (const std::exception&) {
       if (const MonoTime now = platform_.now(); now - start >= kLongestWait)
         passed_over_until_[id] = now + pass_over_;
     }
   }
   return pooled(show, answers);
+}
+
+MonoTime Neighbours::passes_over_until() const {
+  MonoTime last;
+  for (const auto& [receiver, until] : passed_over_until_) last = std::max(last, until);
+  return last;
 }
 
 }  // namespace framelock::nmos

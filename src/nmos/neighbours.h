@@ -29,10 +29,14 @@ class Neighbours {
   std::vector<SentStream> ask(const Show& show, Id self, bool is_back = false);
   /// That receiver is back, so it is no longer passed over.
   void welcome(Id receiver) { passed_over_until_.erase(receiver); }
+  MonoTime passes_over_until() const;
+  /// Those that answered the last time.
+  const std::vector<Id>& heard() const { return heard_; }
 
  private:
   const Platform& platform_;
   Duration pass_over_;
+  std::vector<Id> heard_;
   std::map<Id, MonoTime> passed_over_until_;
 };
 

@@ -90,8 +90,10 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
     }
   }
   const bool has_format = entry.at("format") == format_and_rate(stream, stream.rate);
-  // Only an input's connection can state a format. Earlier releases saved a `half_rate` camera's under the show's rate.
-  const bool may_be_made = has_format || stream.is_sender() || entry.at("format") == format_and_rate(stream, stream.shows_rate);
+  // Only an input's connection can state a format. Earlier releases saved a `half_rate` camera's under the
+  // show's rate.
+  const bool may_be_made =
+      has_format || stream.is_sender() || entry.at("format") == format_and_rate(stream, stream.shows_rate);
   if (kept.empty() || (part == Record::Part::kScheduled && !may_be_made)) return std::nullopt;
   active["transport_params"] = legs;
   if (!has_format) active["transport_file"]["data"] = nullptr;

@@ -43,6 +43,12 @@ constexpr std::size_t kMaxConnections = 128;
 
 static_assert(rtp::AddressHold::kLongestAbsence < Neighbours::kLongestWait);
 
+bool is_old(const http::Request& request) { return ArrivedAt::clock::now() - request.arrived > kClientsPatience; }
+
+http::Response held_up_response() {
+  return refusal_response(Refusal("it was held up, and another change has come meanwhile", 503));
+}
+
 Machine this_machine() {
   const auto address_toward = [](const Address& to, const std::string& interface) -> std::optional<Address> {
     try {
@@ -82,6 +88,7 @@ class Server::Parts final : private http::Handler {
     thread_.post([this] { look_out(); });
     thread_.every(kLookoutInterval, [this] { look_out(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
+    lookout_thread_.every(kLookoutInterval, [this] { look_for_those_passed_over(); });
     twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
     for (ServiceThread* thread :
          {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
@@ -172,11 +179,15 @@ class Server::Parts final : private http::Handler {
       return welcome(std::string_view(request.target).substr(back.size()), request, std::move(reply));
     if (!is_accepted_change(bay_.node(), request))
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
+    // Requests that waited together, through a pause, come in any order.
+    if (is_old(request) && request.arrived < asked_at_) return reply(held_up_response());
+    asked_at_ = ArrivedAt::clock::now();
     changes_.emplace_back(request, std::move(reply));
     neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
       // This node may have been away. A twin that is known to be silent is not waited for.
       if (twin_trouble_.get()->empty()) ask_twin("", Neighbours::kLongestWait);
       thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
+      passes_over_until_ = neighbours_.passes_over_until();
     });
   }
 
@@ -195,9 +206,8 @@ class Server::Parts final : private http::Handler {
     const http::Request request = std::move(changes_.front().first);
     const http::Reply reply = std::move(changes_.front().second);
     changes_.pop_front();
-    if (request.arrived < followed_at_ && ArrivedAt::clock::now() - request.arrived > kClientsPatience)
-      return reply(
-          refusal_response(Refusal("it was held up, and the twin has made another change meanwhile", 503)));
+    if (request.arrived < followed_at_ && is_old(request))
+      return reply(held_up_response());
     http::Response response = http::failure_response();
     run_or_fail_alone(
         [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });
@@ -237,6 +247,16 @@ class Server::Parts final : private http::Handler {
         }
         if (is_held(platform_.now())) look_out();
       });
+    });
+  }
+
+  /// A receiver that was only cut off does not say that it is back.
+  void look_for_those_passed_over() {
+    if (platform_.now() >= passes_over_until_.load()) return;
+    const auto view = view_.get();
+    lookout_.ask(*view->show, view->self);
+    neighbour_thread_.post([this, heard = lookout_.heard()] {
+      for (const Id receiver : heard) neighbours_.welcome(receiver);
     });
   }
 
@@ -386,6 +406,7 @@ class Server::Parts final : private http::Handler {
   ServiceThread lookout_thread_;
   asio::steady_timer timer_{thread_.context()};
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<MonoTime> passes_over_until_{};
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> has_heard_news_ = false;
 
@@ -396,6 +417,7 @@ class Server::Parts final : private http::Handler {
   std::string unreadable_;
   bool is_looking_out_ = false;
   bool has_changed_since_asking_ = false;
+  ArrivedAt asked_at_;  ///< When a change was last let in.
   ArrivedAt followed_at_;  ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.
