@@ -43,7 +43,9 @@ constexpr std::size_t kMaxConnections = 128;
 
 static_assert(rtp::AddressHold::kLongestAbsence < Neighbours::kLongestWait);
 
-bool is_old(const http::Request& request) { return ArrivedAt::clock::now() - request.arrived > kClientsPatience; }
+bool is_old(const http::Request& request) {
+  return ArrivedAt::clock::now() - request.arrived > kClientsPatience;
+}
 
 http::Response held_up_response() {
   return refusal_response(Refusal("it was held up, and another change has come meanwhile", 503));
@@ -206,8 +208,7 @@ class Server::Parts final : private http::Handler {
     const http::Request request = std::move(changes_.front().first);
     const http::Reply reply = std::move(changes_.front().second);
     changes_.pop_front();
-    if (request.arrived < followed_at_ && is_old(request))
-      return reply(held_up_response());
+    if (request.arrived < followed_at_ && is_old(request)) return reply(held_up_response());
     http::Response response = http::failure_response();
     run_or_fail_alone(
         [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });
@@ -417,7 +418,7 @@ class Server::Parts final : private http::Handler {
   std::string unreadable_;
   bool is_looking_out_ = false;
   bool has_changed_since_asking_ = false;
-  ArrivedAt asked_at_;  ///< When a change was last let in.
+  ArrivedAt asked_at_;     ///< When a change was last let in.
   ArrivedAt followed_at_;  ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.
