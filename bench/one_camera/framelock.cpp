@@ -139,7 +139,7 @@ class Framelock final : public Carrier {
  private:
   const NodeConfig& config(std::string_view name) const { return show_->nodes.at(id_of(name)); }
   NodeSetup setup(std::string_view name, Host& host, Records& records) const {
-    return {show_, id_of(name), Bundle{}.derive(config(name).key()).value_or(Bundle{}), host, records};
+    return {show_, id_of(name), Bundle{}.issue(config(name).key()), host, records};
   }
 
   ShowPtr show_;

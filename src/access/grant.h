@@ -59,8 +59,15 @@ struct TokenTable {
   void merge(const TokenTable& other) {
     for (const std::string& hash : other.withdrawn) withdraw(hash);
     for (const auto& [hash, grant] : other.grants) {
-      // Only an edit by hand gives one token two grants, and nothing says which was meant.
-      if (!withdrawn.contains(hash) && grants.emplace(hash, grant).first->second != grant) withdraw(hash);
+      if (withdrawn.contains(hash)) continue;
+      Grant& known = grants.emplace(hash, grant).first->second;
+      if (known == grant) continue;
+      // A token that has no end may be given one.
+      Grant heard = grant;
+      if (!heard.expires) heard.expires = known.expires;
+      if (!known.expires) known.expires = heard.expires;
+      // Otherwise only an edit by hand gives one token two grants, and nothing says which was meant.
+      if (known != heard) withdraw(hash);
     }
   }
   bool operator==(const TokenTable&) const = default;

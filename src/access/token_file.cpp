@@ -13,6 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "io/descriptor.h"
+#include "schedule/adoption.h"
 #include "schedule/fallback.h"
 #include "show/bundle_file.h"
 #include "show/input_error.h"
@@ -81,7 +82,7 @@ fs::path spread_file(const NodeConfig& node) { return node.store / "withdrawn-ev
 std::vector<const NodeConfig*> keepers_here(const Show& show) {
   std::vector<const NodeConfig*> keepers;
   for (const auto& [id, node] : show.nodes) {
-    if (node.key() == kRootKey && fs::exists(bundle_file(show, node))) keepers.push_back(&node);
+    if (node.is_router_or_desk() && fs::exists(find_bundle(show, node))) keepers.push_back(&node);
   }
   return keepers;
 }
@@ -110,6 +111,7 @@ void check_name(const std::string& name) {
 std::string_view reserved_for(const std::string& name) {
   const std::string plain = boost::to_lower_copy(boost::trim_copy(name));
   if (plain == kFallbackOperator) return "automatic cuts";
+  if (plain == kShowFileOperator) return "the cuts that a forced file makes";
   const bool is_panel =
       plain.starts_with(kPanelOperator) && Address::parse_ip(plain.substr(kPanelOperator.size()));
   return is_panel ? "a panel" : "";
@@ -187,7 +189,7 @@ KnownTokens read_token_file(const fs::path& secrets) {
 }
 
 TokenTable read_token_copy(const Show& show, const NodeConfig& node) {
-  const std::set<std::string> marks = root_marks(show, node);
+  const std::vector<std::string> marks = root_marks(show, node);
   TokenTable table;
   std::error_code no_store;
   for (const auto& entry : fs::directory_iterator(node.store, no_store)) {
@@ -212,8 +214,10 @@ TokenTable read_token_copies(const Show& show) {
   return table;
 }
 
-void write_token_copy(const NodeConfig& node, const Bundle& bundle, const TokenTable& table) {
-  write_private_file(copy_file(node, mark_of(bundle.secret)), text_of({table}));
+void write_token_copy(const NodeConfig& node, const std::string& mark, const TokenTable& table) {
+  write_private_file(copy_file(node, mark), text_of({table}));
+  if (!table.withdrawn.empty())
+    write_private_file(copy_file(node, "withdrawn"), text_of({{.withdrawn = table.withdrawn}}));
 }
 
 bool is_withdrawn_everywhere(const Show& show, const std::set<std::string>& hashes) {
@@ -233,12 +237,13 @@ KnownTokens read_tokens(const Show& show) {
   return tokens;
 }
 
-std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>& grants) {
+std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>& grants, bool replaces) {
   std::vector<std::string> issued;
   edit_tokens(show, [&](KnownTokens& tokens) {
     std::set<std::string> names;
     for (const auto& [hash, grant] : tokens.in_force()) {
-      if (grant.has_expired(std::time(nullptr)) && std::ranges::count(grants, grant.name, &Grant::name) > 0) {
+      if ((replaces || grant.has_expired(std::time(nullptr))) &&
+          std::ranges::count(grants, grant.name, &Grant::name) > 0) {
         tokens.shared.withdraw(hash);
       } else {
         names.insert(grant.name);
@@ -260,11 +265,25 @@ std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>
 }
 
 std::string issue_local_token(const Show& show) {
-  Grant grant{"engineer", {kEveryProduction}, true};
+  Grant grant{kLocalOperator, {kEveryProduction}, true};
   grant.expires = std::time(nullptr) + kLocalTokenLife / 1s;
   std::string token = issue_tokens(show, {grant}).front();
   write_secret_file(local_token_file(show.secrets), token + "\n");
   return token;
+}
+
+bool limit_local_token(const Show& show) {
+  if (!fs::exists(local_token_file(show.secrets))) return false;
+  const std::string hash = hash_token(boost::trim_copy(read_text_file(local_token_file(show.secrets))));
+  const Grants in_force = read_tokens(show).in_force();
+  const Grant* const known = lookup(in_force, hash);
+  if (known == nullptr || known->expires || known->name != kLocalOperator) return false;
+  edit_tokens(show, [&](KnownTokens& tokens) {
+    for (Grants* grants : {&tokens.shared.grants, &tokens.local}) {
+      if (Grant* grant = lookup(*grants, hash)) grant->expires = std::time(nullptr) + kLocalTokenLife / 1s;
+    }
+  });
+  return true;
 }
 
 std::set<std::string> withdraw_token(const Show& show, const std::string& name) {

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "access/token_file.h"
+#include "show/secrets.h"
 
 namespace framelock {
 namespace {
@@ -20,12 +21,13 @@ std::array<std::int64_t, 4> version_of(const std::filesystem::path& file) {
 
 }  // namespace
 
-TokenKeeper::TokenKeeper(Node& node, TokenSync& sync) : node_(node), sync_(sync), config_(node.self()) {
+TokenKeeper::TokenKeeper(Node& node, TokenSync& sync)
+    : node_(node), sync_(sync), config_(node.self()), mark_(root_marks(node.show(), config_).front()) {
   secrets_.publish(node.show().secrets);
   sync_.on_new_show = [this](const Show& show) { secrets_.publish(show.secrets); };
   sync_.learn({read_token_copy(node.show(), config_)});
-  saved_ = sync_.table().get();
-  saved_under_ = node_.keyring().bundle().secret;
+  // Withdrawals are saved again at each start, which mends either of their files.
+  if (const auto table = sync_.table().get(); table->withdrawn.empty()) saved_ = table;
   noted_ = sync_.withdrawn_everywhere().get();
   if (const auto tokens = read_if_changed()) sync_.learn(*tokens);
   node_.add_reporter([this](Status& status) {
@@ -64,12 +66,9 @@ std::optional<KnownTokens> TokenKeeper::read_if_changed() try {
 }
 
 void TokenKeeper::save_if_changed() {
-  const Bundle bundle = node_.keyring().bundle();
   const auto table = sync_.table().get();
-  if (table != saved_ || bundle.secret != saved_under_)
-    saver_.save("The tokens", [this, bundle, table] { write_token_copy(config_, bundle, *table); });
-  saved_ = table;
-  saved_under_ = bundle.secret;
+  if (std::exchange(saved_, table) != table)
+    saver_.save("The tokens", [this, table] { write_token_copy(config_, mark_, *table); });
   const auto everywhere = sync_.withdrawn_everywhere().get();
   if (std::exchange(noted_, everywhere) != everywhere)
     saver_.save("The withdrawals that have spread",

@@ -21,11 +21,11 @@ class TokenKeeper {
   Node& node_;
   TokenSync& sync_;
   NodeConfig config_;
+  std::string mark_;  ///< Of the show's first secret, which every later bundle lists.
   Latest<std::filesystem::path> secrets_;  ///< A reload may move the folder.
   std::optional<std::array<std::int64_t, 4>> file_version_;
   // What was last given to the saver.
   std::shared_ptr<const TokenTable> saved_;
-  Secret saved_under_{};
   std::shared_ptr<const std::set<std::string>> noted_;
   Latest<std::string> read_trouble_;
   ServiceThread reader_;

@@ -4,6 +4,7 @@
 
 #include "access/token_file.h"
 #include "desk/desk.h"
+#include "io/certificate.h"
 #include "setup/home.h"
 #include "show/address_kind.h"
 #include "show/setting.h"
@@ -29,13 +30,22 @@ const NodeConfig& choose_desk(const Show& show, const std::string& name) {
   throw InputError("the show has no desk");
 }
 
-http::Remote remote_of(const ApiConfig& api) {
+std::string host_of(const NodeConfig& desk) {
+  const ApiConfig& api = desk.api;
+  if (!api.host_name.empty() && !api.certificate.empty()) return api.host_name;
+  if (!is_wildcard(api.listen)) return api.listen.ip_string();
+  for (const Endpoint& end : desk.paths) {
+    if (end.address.is_set() && !is_loopback(end.address) &&
+        http::may_be_for(api.certificate, end.address.ip_string()))
+      return end.address.ip_string();
+  }
+  return "localhost";
+}
+
+http::Remote remote_of(const NodeConfig& desk) {
+  const ApiConfig& api = desk.api;
   std::error_code unreadable;
-  const bool by_name = !api.host_name.empty() && !api.certificate.empty();
-  return {by_name                   ? api.host_name
-          : is_wildcard(api.listen) ? "localhost"
-                                    : api.listen.ip_string(),
-          api.listen.port, !api.certificate.empty(),
+  return {host_of(desk), api.listen.port, !api.certificate.empty(),
           std::filesystem::exists(api.certificate, unreadable) ? api.certificate : ""};
 }
 
@@ -153,12 +163,14 @@ std::pair<http::Remote, std::string> DeskClient::access(const std::string& desk)
       std::getenv("FRAMELOCK_TOKEN");  // NOLINT(concurrency-mt-unsafe): one thread.
   std::string token = from_environment == nullptr ? "" : from_environment;
   if (!token_file_.empty()) token = read_token(token_file_);
+  if (from_environment != nullptr && token.empty())
+    throw InputError("FRAMELOCK_TOKEN is empty; give it a token, or unset it to use the engineer's");
 
   const bool is_url = wanted.find("://") != std::string::npos;
   if (!show_ && (!is_url || token.empty()))
     show_ = may_be_broken_ ? show_in_use(show_file_) : load_show(show_file_);
   if (token.empty()) token = read_token(local_token_file(show_->secrets));
-  http::Remote remote = is_url ? http::Remote::parse(wanted) : remote_of(choose_desk(*show_, wanted).api);
+  http::Remote remote = is_url ? http::Remote::parse(wanted) : remote_of(choose_desk(*show_, wanted));
   if (!authority_.empty()) remote.authority = authority_;
   if (!remote.tls && !names_loopback(remote.host)) {
     throw InputError(fmt::format("{}: a token leaves this machine only over https", wanted));

@@ -59,8 +59,11 @@ Version fetch_version(const Address& router, const BundleFile& bundle, Duration 
   }
   throw InputError(
       fmt::format("{} does not answer; it must be the address of a router, whose version of the show has "
-                  "this bundle's node",
-                  router.to_string()));
+                  "this bundle's node{}",
+                  router.to_string(),
+                  bundle.is_from_before_shares ? ". If that is a desk, the bundle is out of date; run "
+                                                 "`framelock secrets SHOW` in the engineers' folder"
+                                               : ""));
 }
 
 }  // namespace framelock

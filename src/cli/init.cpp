@@ -46,17 +46,32 @@ void init(InitOptions options) {
       file.string(), show->secrets.string(), bundles.size(), kLocalTokenLife.count());
 }
 
+void finish_upgrade(const Show& show) try {
+  fmt::print(
+      "Hand these out. A desk's old bundle can run a router until you replace the secrets, with "
+      "--replace.\n");
+  if (!limit_local_token(show)) return;
+  fmt::print(
+      "The token in {} now expires in {} days. If no desk or router runs from this folder, withdraw `{}` at "
+      "a desk.\n",
+      local_token_file(show.secrets).string(), kLocalTokenLife.count(), kLocalOperator);
+} catch (const InputError& error) {
+  fmt::print(stderr, "The token of {} may never expire, since {}\n", kLocalOperator, error.what());
+}
+
 void write_secrets(const fs::path& file, bool is_key_new) {
   const ShowPtr show = load_show(file);
   const fs::path key = show_key_file(show->secrets);
   const bool had_key = fs::exists(key) && !is_key_new;
   if (is_key_new) replace_show_key(*show);
+  const bool is_upgrade = has_bundle_from_before_shares(*show);
   const auto written = write_missing_bundles(*show);
   if (!had_key && fs::exists(key))
     fmt::print("Wrote {}, which alone can change the show. Keep a copy, and give it to no node.\n",
                key.string());
   for (const fs::path& bundle : written) fmt::print("Wrote {}\n", bundle.string());
   if (written.empty()) fmt::print("Every node has its bundle.\n");
+  if (is_upgrade) finish_upgrade(*show);
 }
 
 void take_step(const fs::path& file, int step) {

@@ -36,6 +36,7 @@ void join(const JoinOptions& options) {
   if (bundle.show.id == ShowId{})
     throw InputError(options.bundle.string() + ": names no show; `framelock secrets SHOW` makes a new one");
   const fs::path file = options.show_file;
+  check_up_to_date(options.bundle, bundle, bundle.bundle.key == kRootKey);
   const Version version = fetch_version(*router, bundle, kJoinPatience);
   const ShowPtr show = read_show(version, {file});
   const NodeConfig* const node = lookup(show->nodes, bundle.node);

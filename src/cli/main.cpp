@@ -1,6 +1,9 @@
 #include <fmt/core.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "cli/commands.h"
 
@@ -19,6 +22,15 @@ void refuse_empty_words(CLI::App& app) {
     }
     std::ranges::copy(command->get_subcommands({}), std::back_inserter(left));
   }
+}
+
+/// A log that takes nothing must not keep a process that has failed from ending.
+void say_last_words(const char* words) {
+  constexpr unsigned kSeconds = 2;
+  static_cast<void>(std::signal(SIGALRM, [](int /*signal*/) { std::_Exit(kCouldNotRun); }));
+  alarm(kSeconds);
+  std::fputs(fmt::format("framelock: {}\n", words).c_str(), stderr);
+  alarm(0);
 }
 
 int run(int argc, char** argv) {
@@ -83,7 +95,7 @@ int main(int argc, char** argv) {
       throw std::system_error(errno, std::generic_category(), "the output cannot be written");
     return status;
   } catch (const std::exception& error) {
-    std::cerr << "framelock: " << error.what() << '\n';
+    framelock::say_last_words(error.what());
     return framelock::kCouldNotRun;
   }
 }

@@ -160,6 +160,27 @@ Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open)
 
 using Run = Step (*)(NodeShow&, const Platform&, const OpenProcess&);
 
+/// A version may give a node the ports that it takes from another, which has yet to hear of it.
+Step run_when_ports_are_free(const NodeShow& show, bool is_restart, const std::function<Step()>& run) {
+  constexpr timespec kBetweenTries{.tv_nsec = 250'000'000};
+  constexpr int kTries = 40;
+  for (int tries = 1;; ++tries) {
+    try {
+      return run();
+    } catch (const std::system_error& error) {
+      const bool may_be_freed = error.code() == std::errc::address_in_use && show.version().number > 1;
+      if (!may_be_freed || tries == kTries) {
+        if (!is_restart && !(may_be_freed && show.follows_crash())) throw;
+        // Nobody is at hand, so whatever restarts the node must go on trying.
+        spdlog::critical("{}", error.what());
+        throw CLI::RuntimeError(1);
+      }
+      if (tries == 1) spdlog::warn("{}; waiting for it", error.what());
+    }
+    if (is_told_to_stop(kBetweenTries)) return Step::kNone;
+  }
+}
+
 void run_node(const NodeOptions& options, Role role, Run run) {
   const drill::Instruments instruments = drill::instruments_for(options.record_file, options.faults_file);
   std::optional<VersionBoard> board;
@@ -167,17 +188,12 @@ void run_node(const NodeOptions& options, Role role, Run run) {
   for (Step step = Step::kStartAfresh; step == Step::kStartAfresh;) {
     NodeShow show(options.show_file, options.name, role, board ? board->read_after(0) : std::nullopt);
     const auto open = [&] {
-      try {
-        return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr);
-      } catch (const std::system_error& error) {
-        if (step != Step::kRestart) throw;
-        // Another node may have yet to give up the ports, so this needs a restart and not a person.
-        spdlog::critical("{}", error.what());
-        throw CLI::RuntimeError(1);
-      }
+      return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr);
     };
     do {
-      step = run(show, instruments.faults ? *instruments.faults : real_platform(), open);
+      step = run_when_ports_are_free(show, step == Step::kRestart, [&] {
+        return run(show, instruments.faults ? *instruments.faults : real_platform(), open);
+      });
     } while (step == Step::kRestart);
     show.note_stopped();
   }

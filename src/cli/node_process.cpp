@@ -139,7 +139,7 @@ NodeShow::Step NodeProcess::serve(Node& node) {
       node.post([&node](MonoTime now) { node.versions().edit_awaited_until = now; });
     alarms_.publish(show_.alarms(platform().now() - started > kFirstVersionPatience));
     if (const auto is_refused = show_.is_reload_refused(); is_refused && !is_reload_waiting())
-      answer_reload_requests(*is_refused || !bundle_refusal_.get()->empty());
+      answer_reload_requests({*is_refused, !bundle_refusal_.get()->empty()});
     siginfo_t sender{};
     const int signal = sigtimedwait(&signals_, &sender, &kBetweenLooks);
     if (signal == SIGHUP) note_reload_request(sender);

@@ -36,7 +36,13 @@ void add(const TokenOptions& options) {
   // NaN is within any CLI::Range.
   if (options.days && std::isnan(*options.days)) throw InputError("--days: must be a number");
   if (options.days) grant.expires = std::time(nullptr) + std::llround(*options.days * 86'400);
-  fmt::print("{}\n", issue_tokens(*show, {grant}).front());
+  // The shell has then emptied the only file that had the old token.
+  std::error_code unknown;
+  const bool renews =
+      grant.name == kLocalOperator &&
+      std::filesystem::equivalent("/proc/self/fd/1", local_token_file(show->secrets), unknown);
+  fmt::print("{}\n", issue_tokens(*show, {grant}, renews).front());
+  if (renews) fmt::print(stderr, "It takes the place of any other token of {}.\n", grant.name);
   fmt::print(stderr, "It is shown only once. A desk or router on this machine passes it on to every desk.\n");
 }
 

@@ -4,6 +4,7 @@
 
 #include "access/token_file.h"
 #include "cli/commands.h"
+#include "cli/reload.h"
 #include "cli/signals.h"
 #include "cli/version_board.h"
 #include "io/child.h"
@@ -75,13 +76,33 @@ class LocalShow {
 
   void reload() {
     forget_stranded();
+    ++reloads_;
+    outcome_ = {};
     for (auto& [id, child] : children_) {
       child.ends_show = false;
-      child.process.signal(SIGHUP);
+      child.owes_answer = !child.process.status();
+      if (child.owes_answer) pass_reload_on(child.process.pid(), reloads_);
     }
   }
 
-  void announce() const {
+  void note_reloaded(const siginfo_t& answer) {
+    const std::optional<ReloadOutcome> outcome = read_reload_answer(answer, reloads_);
+    if (!outcome) return;
+    outcome_.refuses_file |= outcome->refuses_file;
+    outcome_.refuses_bundle |= outcome->refuses_bundle;
+    for (auto& [id, child] : children_) child.owes_answer &= child.process.pid() != answer.si_pid;
+  }
+
+  /// Once every node that was asked has answered, or ended.
+  std::optional<ReloadOutcome> reload_outcome() const {
+    const auto is_awaited = [](const auto& child) {
+      return child.second.owes_answer && !child.second.is_stranded;
+    };
+    return std::ranges::any_of(children_, is_awaited) ? std::nullopt : std::optional(outcome_);
+  }
+
+  std::string announcement() const {
+    std::string text;
     const std::filesystem::path token = local_token_file(secrets_.empty() ? show_->secrets : secrets_);
     std::string login;
     // Output that is redirected ends up in logs, which are read by more people than may cut.
@@ -89,13 +110,15 @@ class LocalShow {
     for (const Id id : show_->node_order) {
       const NodeConfig& node = show_->nodes.at(id);
       if (node.role != Role::kDesk) continue;
-      fmt::print("Console of {}: {}://{}/{}\n", node.name, node.api.certificate.empty() ? "http" : "https",
-                 node.api.listen.to_string(), login.empty() ? "" : "#token=" + login);
+      text += fmt::format("Console of {}: {}://{}/{}\n", node.name,
+                          node.api.certificate.empty() ? "http" : "https", node.api.listen.to_string(),
+                          login.empty() ? "" : "#token=" + login);
     }
-    if (login.empty() && exists(token)) fmt::print("Sign in with the token in {}.\n", token.string());
-    fmt::print("Started {} nodes. Ctrl-C stops them, and SIGHUP reloads {}.\n", children_.size(),
-               file_.string());
-    std::fflush(stdout);
+    if (login.empty() && exists(token))
+      text += fmt::format("Sign in with the token in {}.\n", token.string());
+    text += fmt::format("Started {} nodes. Ctrl-C stops them, and SIGHUP reloads {}.\n", children_.size(),
+                        file_.string());
+    return text;
   }
 
  private:
@@ -105,6 +128,7 @@ class LocalShow {
     Child process;
     bool ends_show;  ///< It was started with the show, and has yet to come up.
     bool is_stranded = false;
+    bool owes_answer = false;  ///< To the last reload.
   };
 
   void forget_stranded() {
@@ -131,6 +155,8 @@ class LocalShow {
   ShowPtr show_;
   std::map<Id, Running> children_;
   bool is_starting_ = true;
+  int reloads_ = 0;
+  ReloadOutcome outcome_;  ///< Of the last, so far.
 };
 
 void up(const std::filesystem::path& file) {
@@ -139,14 +165,19 @@ void up(const std::filesystem::path& file) {
 
   LocalShow show(file);
   show.tend();
-  show.announce();
+  write_aside(STDOUT_FILENO, show.announcement());
   constexpr timespec kBetweenChecks{.tv_sec = 1};
   siginfo_t from{};
   for (int signal = 0; signal != SIGINT && signal != SIGTERM;
        signal = sigtimedwait(&signals, &from, &kBetweenChecks)) {
-    if (signal == SIGHUP) show.reload();
+    if (signal == SIGHUP) {
+      note_reload_request(from);
+      show.reload();
+    }
+    if (signal == reloaded_signal()) show.note_reloaded(from);
     if (signal == started_signal()) show.note_started(from.si_pid);
     show.tend();
+    if (const auto outcome = show.reload_outcome()) answer_reload_requests(*outcome);
   }
 }
 

@@ -40,7 +40,7 @@ double fit_to_lock(Duration waited) { return kFitToLock * std::exp2(std::max(to_
 
 /// Timekeepers give the time to all. A timekeeper may also take it from routers and desks that stayed on air.
 bool gives_time(const NodeConfig& from, const NodeConfig& to) {
-  return from.timekeeper || (to.timekeeper && from.key() == kRootKey);
+  return from.timekeeper || (to.timekeeper && from.is_router_or_desk());
 }
 
 /// Of two middles, all pick the earlier.

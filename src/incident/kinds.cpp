@@ -131,6 +131,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Give each path its `interface`, and restart the node."},
     {"cpu_throttled", kSetup, kWitness, kAtRisk, "A CPU quota is stopping {}",
      "Take the quota away, and give the node cores of its own."},
+    {"certificate_refused", kSetup, kWitness, kAtRisk, "The new certificate is refused at {}",
+     "Mend its files before the desk restarts."},
     {"certificate_expiry", kSetup, kWitness, kAtRisk, "The certificate needs renewing at {}",
      "Put a new one in the same files. The desk takes it up by itself."},
     {"still_unreadable", kSetup, kWitness, kNotice, "A still cannot be read at {}",

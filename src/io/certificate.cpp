@@ -1,6 +1,7 @@
 #include "io/certificate.h"
 
 #include <fmt/chrono.h>
+#include <unistd.h>
 
 #include <boost/asio/ssl/context.hpp>
 
@@ -25,9 +26,11 @@ Certificate::Certificate(std::filesystem::path chain, std::filesystem::path priv
   thread_.every(1s, [this] {
     try {
       load_if_changed();
+      failed_looks_ = 0;
       refusal_.publish({});
     } catch (const std::runtime_error& error) {
-      refusal_.publish(error.what());
+      // One look may fall between the two files of a renewal.
+      if (++failed_looks_ > 1) refusal_.publish(error.what());
     }
   });
   thread_.start();
@@ -36,7 +39,8 @@ Certificate::Certificate(std::filesystem::path chain, std::filesystem::path priv
 void Certificate::load_if_changed() {
   std::error_code missing;
   const FileTimes times{last_write_time(chain_, missing), last_write_time(private_key_, missing)};
-  if (times == loaded_times_) return;
+  if (times == loaded_times_ && access(chain_.c_str(), R_OK) == 0 && access(private_key_.c_str(), R_OK) == 0)
+    return;
   const auto tls = std::make_shared<ssl::context>(ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
   boost::system::error_code error;
@@ -47,27 +51,47 @@ void Certificate::load_if_changed() {
     throw std::runtime_error(
         fmt::format("private key {}: it cannot be read, or is not the certificate's", private_key_.string()));
   }
-  const X509* const own = SSL_CTX_get0_certificate(tls->native_handle());
-  loaded_.publish({tls, time_of(X509_get0_notBefore(own)), time_of(X509_get0_notAfter(own))});
+  const auto life_of = [](const X509* one) {
+    return Life{time_of(X509_get0_notBefore(one)), time_of(X509_get0_notAfter(one))};
+  };
+  std::vector lives{life_of(SSL_CTX_get0_certificate(tls->native_handle()))};
+  STACK_OF(X509)* issuers = nullptr;
+  SSL_CTX_get0_chain_certs(tls->native_handle(), &issuers);
+  for (int at = 0; at < sk_X509_num(issuers); ++at) lives.push_back(life_of(sk_X509_value(issuers, at)));
+  loaded_.publish({tls, std::move(lives)});
   loaded_times_ = times;
 }
 
 void Certificate::report(std::time_t now, const std::string& node, Status& status) const {
   const auto loaded = loaded_.get();
-  status.add("certificate_left_seconds", {}, static_cast<double>(loaded->ends - now));
-  // One with a short life is renewed by a program, usually when a third of it is left.
-  const std::time_t notice = std::min(kLongestNotice.count(), (loaded->ends - loaded->begins) / 4);
-  const bool is_early = now < loaded->begins;
-  if (!is_early && now < loaded->ends - notice) return;
-  const char* const state = is_early             ? "is not valid until"
-                            : now < loaded->ends ? "expires at"
-                                                 : "expired at";
+  const std::vector<Life>& lives = loaded->lives;
+  status.add("certificate_left_seconds", {},
+             static_cast<double>(std::ranges::min(lives, {}, &Life::ends).ends - now));
+  const auto due = std::ranges::find_if(lives, [&](const Life& life) {
+    // One with a short life is renewed by a program, usually when a third of it is left.
+    return now < life.begins ||
+           now >= life.ends - std::min(kLongestNotice.count(), (life.ends - life.begins) / 4);
+  });
   const auto refusal = refusal_.get();
-  status.alarm(
-      "certificate_expiry", node,
-      fmt::format("The certificate {} {} {:%F %T} UTC. Operators cannot connect without a valid one.{}",
-                  chain_.string(), state, fmt::gmtime(is_early ? loaded->begins : loaded->ends),
-                  refusal->empty() ? "" : " The new files are refused: " + *refusal));
+  if (due != lives.end()) {
+    const bool is_early = now < due->begins;
+    const char* const state = is_early ? "is not valid until" : now < due->ends ? "expires at" : "expired at";
+    status.alarm("certificate_expiry", node,
+                 fmt::format("{} {} {} {:%F %T} UTC. Operators cannot connect without a valid one.{}",
+                             due == lives.begin() ? "The certificate" : "An issuer's certificate in",
+                             chain_.string(), state, fmt::gmtime(is_early ? due->begins : due->ends),
+                             refusal->empty() ? "" : " The new files are refused: " + *refusal));
+  } else if (!refusal->empty()) {
+    status.alarm("certificate_refused", node,
+                 "The old certificate stays in use, but the desk could not start again: " + *refusal);
+  }
+}
+
+bool may_be_for(const std::filesystem::path& certificate, const std::string& ip) {
+  ssl::context tls(ssl::context::tls_server);
+  boost::system::error_code error;
+  return tls.use_certificate_chain_file(certificate, error) ||
+         X509_check_ip_asc(SSL_CTX_get0_certificate(tls.native_handle()), ip.c_str(), 0) == 1;
 }
 
 }  // namespace framelock::http

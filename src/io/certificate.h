@@ -25,10 +25,13 @@ class Certificate {
   void report(std::time_t now, const std::string& node, Status& status) const;
 
  private:
-  struct Loaded {
-    std::shared_ptr<boost::asio::ssl::context> context;
+  struct Life {
     std::time_t begins = 0;
     std::time_t ends = 0;
+  };
+  struct Loaded {
+    std::shared_ptr<boost::asio::ssl::context> context;
+    std::vector<Life> lives;  ///< Its own, and then those of its chain.
   };
   using FileTimes = std::pair<std::filesystem::file_time_type, std::filesystem::file_time_type>;
 
@@ -39,7 +42,11 @@ class Certificate {
   std::optional<FileTimes> loaded_times_;
   Latest<Loaded> loaded_;
   Latest<std::string> refusal_;  ///< Of files that have changed since.
+  int failed_looks_ = 0;  ///< In a row.
   ServiceThread thread_;
 };
+
+/// False only if the file can be read, and its certificate does not name that IP address.
+bool may_be_for(const std::filesystem::path& certificate, const std::string& ip);
 
 }  // namespace framelock::http

@@ -26,9 +26,11 @@ void reap_abandoned() {
 
 /// Runs between vfork and exec, in the parent's memory: so nothing but system calls.
 [[noreturn]] void become(const Child::Wiring& wiring, char* const* arguments, pid_t parent) {
-  sigset_t none;
-  sigemptyset(&none);
-  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  // A reload must wait for a node that is still being loaded, and not end it.
+  sigset_t held;
+  sigemptyset(&held);
+  sigaddset(&held, SIGHUP);
+  pthread_sigmask(SIG_SETMASK, &held, nullptr);
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   for (int stream = 0; stream <= STDERR_FILENO; ++stream) {

@@ -31,6 +31,19 @@ http::Response health(const Status& status) {
   return http::json_response(alarms.empty() ? 200 : 503, {{"healthy", alarms.empty()}, {"alarms", alarms}});
 }
 
+/// Whether the node does its part, so that the next of a rolling restart may stop.
+bool is_ready(const Node& node, const Status& status) {
+  const auto count = [&](std::string_view name) {
+    return std::ranges::count_if(
+        status.metrics, [&](const Metric& metric) { return metric.name == name && metric.value != 0; });
+  };
+  const auto has_seat = [&](const auto& routers) { return std::ranges::count(routers, node.self().id) > 0; };
+  const auto seats = std::ranges::count_if(node.show().productions,
+                                           [&](const auto& each) { return has_seat(each.second.routers); });
+  return node.show().version > 0 && count("clock_locked") > 0 && count("schedule_votes") >= seats &&
+         (!has_seat(node.show().catalogue) || count("catalogue_votes") > 0);
+}
+
 }  // namespace
 
 std::string to_prometheus(const Status& status) {
@@ -68,11 +81,11 @@ MetricsServer::MetricsServer(Node& node, const Address& address) : node_(node) {
 
 void MetricsServer::handle(const http::Request& request, http::Reply reply) {
   const std::string path = request.path();
-  if (path == "/metrics" || path == "/health" || path == "/live") {
+  if (path == "/metrics" || path == "/health" || path == "/live" || path == "/ready") {
     waiting_.emplace_back(path, std::move(reply));
     if (std::exchange(is_rested_, false)) ask_node();
   } else {
-    reply(http::error_response(404, "a node serves /metrics, /health and /live"));
+    reply(http::error_response(404, "a node serves /metrics, /health, /live and /ready"));
   }
 }
 
@@ -80,23 +93,27 @@ void MetricsServer::ask_node() {
   if (waiting_.empty()) return;
   if (periods_unanswered_++ == 0) {
     node_.post([this](MonoTime now) {
-      thread_.post([this, status = node_.status(now)]() mutable {
+      Status made = node_.status(now);
+      const bool ready = is_ready(node_, made);
+      thread_.post([this, ready, status = std::move(made)]() mutable {
         periods_unanswered_ = 0;
         status.add("metrics_refusals_total", {}, static_cast<double>(refusals_));
-        answer_all(status);
+        answer_all(status, ready);
       });
     });
   } else if (periods_unanswered_ > kPeriodsUntilStuck) {
-    answer_all(std::nullopt);
+    answer_all(std::nullopt, false);
   }
 }
 
-void MetricsServer::answer_all(const std::optional<Status>& status) {
+void MetricsServer::answer_all(const std::optional<Status>& status, bool ready) {
   for (const auto& [path, reply] : std::exchange(waiting_, {})) {
     if (!status) {
       reply(http::error_response(503, "the node's control thread does not answer"));
     } else if (path == "/live") {
       reply(http::json_response(200, {{"live", true}}));
+    } else if (path == "/ready") {
+      reply(http::json_response(ready ? 200 : 503, {{"ready", ready}}));
     } else if (path == "/health") {
       reply(health(*status));
     } else {

@@ -16,7 +16,7 @@ class MetricsServer final : private http::Handler {
   void handle(const http::Request& request, http::Reply reply) override;
   void count_refusal(std::string_view /*cause*/) override { ++refusals_; }
   void ask_node();
-  void answer_all(const std::optional<Status>& status);
+  void answer_all(const std::optional<Status>& status, bool ready);
 
   Node& node_;
   ServiceThread thread_;

@@ -115,4 +115,8 @@ QueuedLog::~QueuedLog() {
   }
 }
 
+void write_aside(int descriptor, std::string text) {
+  std::thread(write_line, descriptor, std::move(text)).detach();
+}
+
 }  // namespace framelock

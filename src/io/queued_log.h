@@ -26,4 +26,7 @@ class QueuedLog {
   std::thread writer_;
 };
 
+/// Writes on a thread of its own, for which nobody waits.
+void write_aside(int descriptor, std::string text);
+
 }  // namespace framelock

@@ -36,8 +36,8 @@ void listen_tcp(ServiceThread& thread, const Address& address, std::function<voi
     acceptor.listen();
     asio::co_spawn(thread.context(), accept_all(std::move(acceptor), std::move(serve)), asio::detached);
   } catch (const boost::system::system_error& error) {
-    throw std::runtime_error(
-        fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
+    throw std::system_error(error.code().value(), std::generic_category(),
+                            "cannot listen on " + address.to_string());
   }
 }
 

@@ -82,6 +82,10 @@ class Mesh {
   bool is_other_show(const Arrival& arrival, Peer& peer, const Contents& contents) const;
   bool fresh(MonoTime now, const Stamp& echo) const;
   void challenge(const Arrival& arrival, Peer& peer, const Stamp& stamp);
+  void hear_copy(const Arrival& arrival, Peer& peer, PeerRun& run, const ControlHeader& header, Bytes packet);
+  /// Checks where the packet came from, and the address in use.
+  void check_addresses(const Arrival& arrival, Peer& peer, PeerRun& run);
+  void accept_check(const Arrival& arrival, Peer& peer, PeerRun& run, const AddressCheck& check);
   void accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents contents);
   void accept_fragment(MonoTime now, Peer& peer, PeerRun& run, Fragment fragment);
   void accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTime sent, const Probe& probe);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kChallengeGap = 100ms;
 constexpr Duration kVersionNoticeGap = 500ms;
+/// An address that has passed a check gives way to no new one for this long.
+constexpr Duration kProofLasts = 1s;
 
 /// A probe or a filler speaks of the path that it was sent on, so it must not be believed on another.
 bool on_its_path(const Contents& contents, Path path) {
@@ -36,15 +38,7 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
   if (packet[0] != kWireVersion) return hear_other_version(arrival, *peer, *header, packet);
   PeerRun* run = peer->find_run(header->session);
   if (run != nullptr && run->window.seen(header->number())) {
-    ++counters_.copies;
-    // The one that came first may have been somebody's copy of this one, and have drawn the path away.
-    Address& address = run->ways[path].address;
-    if (address.is_set() && address != from && from == peer->listed_address(path) &&
-        open_packet(run->cipher, *header, packet)) {
-      address = from;
-      peer->forget_health();
-    }
-    return;
+    return hear_copy(arrival, *peer, *run, *header, packet);
   }
   const auto new_cipher =
       run == nullptr ? keyring_.cipher(peer->key, header->sender, self_, header->session) : std::nullopt;
@@ -77,6 +71,50 @@ void Mesh::receive(MonoTime now, MonoTime arrived, Path path, const Address& fro
   }
   run->window.mark(header->number());
   accept(arrival, *peer, *run, std::move(*contents));
+}
+
+/// The one that came first may have been somebody's copy of this one, and have drawn the path away.
+void Mesh::hear_copy(const Arrival& arrival, Peer& peer, PeerRun& run, const ControlHeader& header,
+                     Bytes packet) {
+  ++counters_.copies;
+  Address& address = run.ways[arrival.path].address;
+  const Address listed = peer.listed_address(arrival.path);
+  if (!address.is_set() || address == arrival.from || address == listed) return;
+  const auto plain = open_packet(run.cipher, header, packet);
+  if (!plain) return;
+  if (arrival.from == listed) {
+    address = listed;
+    peer.forget_health();
+  } else if (const auto contents = read_contents(*plain);
+             contents && std::holds_alternative<Probe>(contents->body) &&
+             on_its_path(*contents, arrival.path) && fresh(arrival.now, contents->echo)) {
+    check_addresses(arrival, peer, run);
+  }
+}
+
+void Mesh::check_addresses(const Arrival& arrival, Peer& peer, PeerRun& run) {
+  PeerRun::Way& way = run.ways[arrival.path];
+  way.raced_until = arrival.now + kSignLasts;
+  for (const Address& to : {way.address, arrival.from})
+    transmit(arrival.path, to, encrypt(peer, {arrival.now, run.stamp, AddressCheck{arrival.path, to}}));
+}
+
+void Mesh::accept_check(const Arrival& arrival, Peer& peer, PeerRun& run, const AddressCheck& check) {
+  if (check.path != arrival.path) return;
+  PeerRun::Way& way = run.ways[check.path];
+  if (!check.is_returned) {
+    return transmit(check.path, peer.address(run, check.path),
+                    encrypt(peer, {arrival.now, run.stamp, AddressCheck{check.path, check.address, true}}));
+  }
+  // Whoever has drawn the path away could pass a check on, so the earlier address wins if both work.
+  const bool may_move = way.address != peer.listed_address(check.path) &&
+                        (check.address == way.left || way.proved_at < arrival.now - kProofLasts);
+  if (check.address != way.address && may_move) {
+    way.left = check.address != way.left && way.proved_at != MonoTime::min() ? way.address : Address{};
+    way.address = check.address;
+    peer.forget_health();
+  }
+  if (check.address == way.address) way.proved_at = arrival.now;
 }
 
 void Mesh::hear_other_version(const Arrival& arrival, Peer& peer, const ControlHeader& header, Bytes packet) {
@@ -134,6 +172,8 @@ void Mesh::accept(const Arrival& arrival, Peer& peer, PeerRun& run, Contents con
     for (Fragment& fragment : *fragments) accept_fragment(arrival.now, peer, run, std::move(fragment));
   } else if (const auto* gaps = std::get_if<Gaps>(&contents.body)) {
     fill_gaps(arrival.now, peer, *gaps);
+  } else if (const auto* check = std::get_if<AddressCheck>(&contents.body)) {
+    accept_check(arrival, peer, run, *check);
   }
 }
 
@@ -155,7 +195,14 @@ void Mesh::accept_probe(const Arrival& arrival, Peer& peer, PeerRun& run, MonoTi
   PeerRun::Way& way = run.ways[arrival.path];
   if (way.watch.hear(arrival.at, sent, probe, exchange)) {
     // Whoever can copy a packet and get it here first must not draw traffic away from a listed address.
-    if (way.address != peer.listed_address(arrival.path)) way.address = arrival.from;
+    if (way.address != arrival.from && way.address != peer.listed_address(arrival.path)) {
+      if (arrival.now < way.raced_until) {
+        check_addresses(arrival, peer, run);
+      } else {
+        way.left = std::exchange(way.address, arrival.from);
+        way.proved_at = MonoTime::min();
+      }
+    }
     // A slow path may bring what a quicker one has already outdated.
     if (!run.versions || sent >= run.versions_sent) {
       run.versions = probe.versions;

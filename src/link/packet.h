@@ -96,10 +96,17 @@ struct Gaps {
   std::vector<ByteRange> ranges;
 };
 
+/// Is sent only to `address`, and sent back. So its return proves that the address leads to the peer.
+struct AddressCheck {
+  Path path = kLan;
+  Address address;
+  bool is_returned = false;
+};
+
 struct Contents {
   MonoTime sent;
   Stamp echo;
-  std::variant<Hello, Challenge, Probe, Filler, Fragments, Gaps> body;
+  std::variant<Hello, Challenge, Probe, Filler, Fragments, Gaps, AddressCheck> body;
 };
 
 /// The most that a packet adds to the bytes of a fragment.

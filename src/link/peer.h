@@ -22,6 +22,10 @@ struct PeerRun {
   struct Way {
     PathWatch watch;
     Address address;  ///< Where its packets come from. Not set until one has.
+    Address left;     ///< Where they came from before.
+    /// Until then the address moves only on proof, since one probe has come from two.
+    MonoTime raced_until = MonoTime::min();
+    MonoTime proved_at = MonoTime::min();
   };
 
   Stamp stamp;  ///< The newest of its own.

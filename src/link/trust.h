@@ -6,12 +6,11 @@
 
 namespace framelock {
 
-/// The key that guards a link: that of its less trusted end. Empty if neither end is a router or a
-/// desk, since such nodes have nothing to say to each other.
+/// The key that guards a link. Empty if neither end is a router or a desk, since such nodes have nothing to
+/// say to each other.
 inline std::optional<KeyId> key_between(const NodeConfig& one, const NodeConfig& other) {
-  if (one.key() == kRootKey) return other.key();
-  if (other.key() == kRootKey) return one.key();
-  return std::nullopt;
+  if (!one.is_router_or_desk() && !other.is_router_or_desk()) return std::nullopt;
+  return key_between(one.key(), other.key());
 }
 
 constexpr bool may_send(Role role, Topic topic) {

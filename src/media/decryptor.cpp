@@ -10,17 +10,8 @@ bool decrypt_with(const SessionCipher& cipher, Bytes packet, std::uint8_t* plain
 
 }  // namespace
 
-void Decryptor::set_show(const Show& show) {
-  last_key_ = nullptr;
-  shared_keys_.clear();
-  for (const auto& [id, node] : show.nodes) {
-    if (node.is_second_twin) shared_keys_[id] = node.key();
-  }
-}
-
 KeyId Decryptor::key_for(const PacketHeader& header) const {
-  const KeyId* shared = lookup(shared_keys_, header.sender);
-  return key_of(header.kind, shared != nullptr ? *shared : edge_key(header.sender), keyring_.key());
+  return key_of(header.kind, header.sender, keyring_.key());
 }
 
 const Decryptor::Key* Decryptor::find(const PacketHeader& header) const {

@@ -14,9 +14,6 @@ class Decryptor {
   Decryptor(const Decryptor&) = delete;
   Decryptor& operator=(const Decryptor&) = delete;
 
-  /// Learns which senders have a key that is not their own: the second of twin receivers has the first's.
-  void set_show(const Show& show);
-
   /// Writes the payload to `plain`, where it is junk unless this returns true.
   [[nodiscard]] bool decrypt(const PacketRun& run, std::size_t at, std::uint8_t* plain);
   [[nodiscard]] bool decrypt(const Packet& packet, std::uint8_t* plain) {
@@ -47,7 +44,6 @@ class Decryptor {
   const Key* find(const PacketHeader& header) const;
 
   Keyring keyring_;
-  boost::container::flat_map<Id, KeyId> shared_keys_;  ///< By sender.
   Buffer scratch_;
   boost::container::flat_map<Id, std::vector<Key>> keys_;  ///< By sender, newest last.
   /// Of the last packet that was authentic. The key is null before the first.

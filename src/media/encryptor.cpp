@@ -6,7 +6,7 @@
 namespace framelock {
 
 void Encryptor::begin(const PacketHeader& header, ShowTime now, KeyId recipient) {
-  key_ = key_of(header.kind, own_key(), recipient);
+  key_ = key_of(header.kind, self_, recipient);
   cipher_ = lookup(ciphers_, key_);
   if (cipher_ == nullptr)
     cipher_ = &ciphers_.emplace(key_, keyring_.cipher(key_, self_, Id{}, session_).value()).first->second;

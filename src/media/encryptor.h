@@ -13,13 +13,13 @@ class Encryptor {
   Encryptor(const Keyring& keyring, Id self, Session session)
       : keyring_(keyring), self_(self), session_(session) {}
 
-  /// Starts a batch whose packets have this header, but for their index. An output's needs its recipient's
-  /// key.
+  /// Starts a batch whose packets have this header, but for their index. It needs its recipient's key, unless
+  /// that is a router.
   void begin(const PacketHeader& header, ShowTime now, KeyId recipient = kRootKey);
   /// The packets that are added from now on have this header, which must be of the same kind.
   void go_on_with(const PacketHeader& header);
   /// Whether that node can read the batch too.
-  bool suits(KeyId recipient) const { return key_of(header_.kind, own_key(), recipient) == key_; }
+  bool suits(KeyId recipient) const { return key_of(header_.kind, self_, recipient) == key_; }
   /// All of a batch's payloads are one size.
   void add(std::uint32_t index, Bytes payload);
   /// It may be sent to every node that it suits, until the next `begin`.
@@ -34,9 +34,6 @@ class Encryptor {
   }
 
  private:
-  /// The second of twin receivers has the first's. No source is ever sent under the root key.
-  KeyId own_key() const { return keyring_.key() == kRootKey ? edge_key(self_) : keyring_.key(); }
-
   Keyring keyring_;
   Id self_;
   Session session_;

@@ -87,11 +87,13 @@ inline std::uint32_t stamp_us(ShowTime time) {
   return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
 }
 
-/// The key that protects a packet: that of its less trusted end. So each receiver of an output gets a copy
-/// that no other but its twin can read or forge.
-inline KeyId key_of(PacketKind kind, KeyId sender, KeyId recipient) {
-  if (kind == PacketKind::kSource || kind == PacketKind::kKeepalive) return sender;
-  return kind == PacketKind::kFetch || kind == PacketKind::kRelay ? kRootKey : recipient;
+/// The key that protects a packet, which no edge node has but its two ends. Its kind tells whether a router
+/// must have sent it.
+inline KeyId key_of(PacketKind kind, Id sender, KeyId recipient) {
+  if (kind == PacketKind::kFetch || kind == PacketKind::kRelay) return kRootKey;
+  if (kind == PacketKind::kKeepalive) return edge_key(sender);
+  const bool is_from_edge = kind == PacketKind::kSource || kind == PacketKind::kTwinNote;
+  return key_between(is_from_edge ? edge_key(sender) : kRootKey, recipient);
 }
 
 }  // namespace framelock

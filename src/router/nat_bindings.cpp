@@ -2,9 +2,18 @@
 
 namespace framelock {
 
-void NatBindings::hear(const NatBinding& binding) {
-  NatBinding& known = bindings_[binding.keepalive.sockets];
-  if (binding.keepalive.sent > known.keepalive.sent) known = binding;
+void NatBindings::hear(const NatBinding& binding, const Address& control) {
+  constexpr Duration kRaceLasts = 5s;
+  Known& known = bindings_[binding.keepalive.sockets];
+  const ShowTime sent = binding.keepalive.sent;
+  if (sent > known.newest.keepalive.sent) {
+    known.newest = binding;
+  } else if (binding.outside != known.newest.outside) {
+    known.raced_until = known.newest.keepalive.sent + kRaceLasts;
+  }
+  const bool is_at_control = binding.outside.ip == control.ip;
+  const bool goes_by_host = sent < known.raced_until && is_at_control != (known.outside.ip == control.ip);
+  if (goes_by_host ? is_at_control : sent > known.keepalive.sent) static_cast<NatBinding&>(known) = binding;
 }
 
 void NatBindings::lay_lanes(Route& route, Id router, int router_worker, PeerLink to, Supply supply,

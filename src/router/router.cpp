@@ -145,7 +145,10 @@ MonoTime Router::on_poll(MonoTime now) {
 
 void Router::take_reports(MonoTime now) {
   monitor_.collect(now);
-  for (const NatBinding& binding : shared_.bindings.take()) bindings_.hear(binding);
+  for (const NatBinding& binding : shared_.bindings.take()) {
+    const SocketPair& sockets = binding.keepalive.sockets;
+    bindings_.hear(binding, link(now, sockets.receiver).paths.at(sockets.path).address);
+  }
   const std::vector<SendOutcome> outcomes = shared_.aired.take();
   for (const SendOutcome& aired : outcomes) {
     log_.add(now, aired);

@@ -73,7 +73,6 @@ void RouterWorker::follow(std::shared_ptr<const RouterPlan> plan) {
   const auto last = std::exchange(plan_, std::move(plan));
   const bool is_new_show = !last || last->show != plan_->show;
   if (is_new_show) {
-    kit_.decryptor.set_show(*plan_->show);
     kit_.show = plan_->show;
     kit_.observer->on_show(plan_->show);
   }

@@ -102,10 +102,13 @@ ShowKey become_another_show(const Show& show) {
 }
 
 void replace_show_key(const Show& show) {
-  const auto has_bundle = [&](Id node) { return fs::exists(bundle_file(show, show.nodes.at(node))); };
+  const auto has_bundle = [&](Id id) {
+    const NodeConfig& node = show.nodes.at(id);
+    return node.role == Role::kRouter && fs::exists(bundle_file(show, node));
+  };
   const auto node = std::ranges::find_if(show.node_order, has_bundle);
   if (node == show.node_order.end())
-    throw InputError(show.secrets.string() + ": has no bundle that names the show; copy a router's here");
+    throw InputError(show.secrets.string() + ": has no bundle that others derive from; copy a router's here");
   const bool was_lost = !has_show_key(show.secrets);
   draw_show_key(show.secrets, load_identity(show, show.nodes.at(*node)).id);
   if (was_lost) finish_founding(show.secrets);  // Its note may have been lost with it.

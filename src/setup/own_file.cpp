@@ -36,6 +36,30 @@ bool has_schedules(const fs::path& store) {
   return ::access((store / "schedule.db").c_str(), R_OK | W_OK) == 0;
 }
 
+/// If `sdp` beside the show file cannot be made, as on a read-only mount, it is in the state folder.
+ShowPtr read_for_node(const Version& version, const LocalSettings& local) {
+  ShowPtr show = read_show(version, local);
+  const NodeConfig* const self = lookup(show->nodes, local.node);
+  const fs::path beside = fs::absolute(local.origin.parent_path() / "sdp").lexically_normal();
+  if (self == nullptr || self->role != Role::kReceiver || ::access(beside.c_str(), F_OK) == 0 ||
+      ::access(beside.parent_path().c_str(), W_OK) == 0)
+    return show;
+  const fs::path folder = fs::absolute(state_folder(local.origin) / "sdp").lexically_normal();
+  const auto move = [&](fs::path& file) {
+    const fs::path within = file.lexically_relative(beside);
+    if (!within.empty() && *within.begin() != "..") file = folder / within;
+  };
+  Show moved = *show;
+  for (auto& [id, output] : moved.outputs) {
+    for (HandOff& hand_off : output.hand_offs) move(hand_off.sdp);
+    for (RecorderConfig& recorder : output.recorders) move(recorder.sdp);
+    for (Delivery& delivery : output.deliveries) {
+      for (RtpOutput& rtp : delivery.rtp) move(rtp.sdp);
+    }
+  }
+  return std::make_shared<const Show>(std::move(moved));
+}
+
 }  // namespace
 
 OwnFile::OwnFile(fs::path path, Id node, Records& records, NameService names)
@@ -162,9 +186,9 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   const auto with = [&](const LocalValues& values) -> ShowPtr {
     if (values.empty() && hosts_.empty()) return plain;
     try {
-      return read_show(version, {path_, node_, values, write_host_table(hosts_)});
+      return read_for_node(version, {path_, node_, values, write_host_table(hosts_)});
     } catch (const InputError&) {
-      return read_show(version, {path_, node_, values});  // It has given a name's old address to another.
+      return read_for_node(version, {path_, node_, values});  // It has given a name's old address to another.
     }
   };
   if (version.number == 0) return with({});
@@ -215,7 +239,7 @@ bool OwnFile::is_marked_since(const ShowFile& file) const {
 }
 
 ShowPtr OwnFile::with_hosts(const Version& version, const HostTable& hosts) const {
-  return read_show(version, {path_, node_, laid_over_, write_host_table(hosts)});
+  return read_for_node(version, {path_, node_, laid_over_, write_host_table(hosts)});
 }
 
 bool OwnFile::is_edited() const { return show_ && note_ && note_->own != digest_; }

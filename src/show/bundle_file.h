@@ -21,6 +21,8 @@ struct BundleFile {
   Id node{};
   /// Release 1.0.0 wrote it, or the one from which it was upgraded.
   bool is_from_first_release = false;
+  /// A release before 5.0.0 wrote it. Those gave a desk the root key, and a second twin the first's key.
+  bool is_from_before_shares = false;
 };
 
 Secret draw_secret();
@@ -33,6 +35,8 @@ std::string mark_of(const Secret& secret);
 
 /// Throws an InputError if it is missing, damaged, or open to other users.
 BundleFile read_bundle(const std::filesystem::path& file);
+/// Throws an InputError, which names the upgrade's step, if its node needs a new one.
+void check_up_to_date(const std::filesystem::path& file, const BundleFile& contents, bool is_for_router);
 void write_bundle(const std::filesystem::path& file, std::string_view node, const BundleFile& contents);
 
 }  // namespace framelock

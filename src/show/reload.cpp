@@ -189,20 +189,25 @@ void check_gateways(const Show& running, const Show& next, const Site& was, cons
   }
 }
 
-/// The routers would shut out a receiver whose secret changes, as a second twin's does when the pair ends.
+/// A pair goes on from what its first twin has played. A receiver that comes under another starts afresh.
+bool joins_another_pair(const NodeConfig& was, const NodeConfig& node) {
+  return node.has_twin() && node.with_twin().front() != was.with_twin().front();
+}
+
 void check_senders(const Show& running, const Show& next, const Output& was, const Output& output) {
-  std::vector<std::string> shut_out;
+  std::vector<std::string> restarted;
   for (const Delivery& delivery : output.deliveries) {
     const Delivery* before = was.delivery_to(delivery.receiver);
     if (before == nullptr || before->rtp.empty() || delivery.rtp.empty()) continue;
-    if (running.nodes.at(delivery.receiver).key() == next.nodes.at(delivery.receiver).key()) return;
-    shut_out.push_back(next.name_of(delivery.receiver));
+    if (!joins_another_pair(running.nodes.at(delivery.receiver), next.nodes.at(delivery.receiver))) return;
+    restarted.push_back(next.name_of(delivery.receiver));
   }
   require(
-      shut_out.empty(),
-      fmt::format("{} would stop, since {} sends it and would need another secret; leave `twin_of` as it is, "
-                  "or do that off air",
-                  output.name, fmt::join(shut_out, " and ")));
+      restarted.empty(),
+      fmt::format(
+          "{} would stop, since {} sends it and would restart to join a pair; let it send alone, and then "
+          "give `twin_of` to the other",
+          output.name, fmt::join(restarted, " and ")));
 }
 
 void check_receivers(const Show& running, const Show& next, const Output& was, const Output& output) {
@@ -352,6 +357,7 @@ std::optional<std::string> restart_cause(const NodeConfig& node, const Show& nex
       {same_paths(&Endpoint::dscp), "DSCP"},
       {node.site == successor->site, "hub"},
       {node.key() == successor->key(), "secret"},
+      {!joins_another_pair(node, *successor), "twin"},
       {node.store == successor->store, "store"},
       {node.metrics == successor->metrics, "metrics address"},
       {node.nmos.listen == successor->nmos.listen, "NMOS address"},

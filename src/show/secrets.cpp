@@ -50,14 +50,19 @@ Bundle after_step(const Bundle& old, const Secret& fresh) {
   return old.spare_is_next ? Bundle{old.key, *old.spare, old.secret, false} : Bundle{old.key, old.secret};
 }
 
+/// Shares follow from the same root as the secrets, and are slow to work out.
+bool has_same_secrets(const Bundle& one, const Bundle& other) {
+  return one.derive(one.key) == other.derive(other.key);
+}
+
 bool is_one_step_behind(const Bundle& one, const Bundle& other) {
-  return after_step(one, other.spare.value_or(Secret{})) == other;
+  return has_same_secrets(after_step(one, other.spare.value_or(Secret{})), other);
 }
 
 /// A step that was cut short leaves some bundles one step behind the rest.
 bool stems_from(const Bundle& bundle, const Bundle& root) {
   const Bundle derived = root.derive(bundle.key).value();
-  return bundle == derived || is_one_step_behind(bundle, derived);
+  return has_same_secrets(bundle, derived) || is_one_step_behind(bundle, derived);
 }
 
 bool supersedes(const BundleFile& one, const BundleFile& other) {
@@ -129,8 +134,8 @@ std::optional<BundleFile> require_root(const Show& show, const Folder& folder) {
   if (auto root = find_root(show, folder)) return root;
   if (!folder.unread.empty()) throw InputError(folder.unread.front());
   if (folder.bundles.empty()) return std::nullopt;
-  throw InputError(fmt::format("{}: new bundles derive from a router's or a desk's, and there is none here",
-                               show.secrets.string()));
+  throw InputError(
+      fmt::format("{}: new bundles derive from a router's, and there is none here", show.secrets.string()));
 }
 
 /// Only a root with a lineage may say so of another bundle. Files of an earlier version give no sign of which
@@ -141,13 +146,12 @@ bool is_known_retired(const Folder& folder, const Bundle& bundle, const Bundle& 
          });
 }
 
-/// The key under a name changes when a receiver becomes a second twin or stops being one, and when a venue
-/// takes the name that another had.
-bool is_outdated(const Bundle& bundle, const NodeConfig& node) {
-  return node.key() != kRootKey && bundle.key != kRootKey && bundle.key != node.key();
+/// The key under a name changes when a node takes the name that another had.
+bool is_outdated(const BundleFile& file, const NodeConfig& node) {
+  return node.key() != kRootKey && (file.is_from_before_shares || file.bundle.key != node.key());
 }
 
-/// With a router's or desk's bundle written first, a run that is cut short can be finished by the next.
+/// With a router's bundle written first, a run that is cut short can be finished by the next.
 std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConfig*> nodes,
                                     const BundleFile& root) {
   std::stable_partition(nodes.begin(), nodes.end(),
@@ -156,7 +160,7 @@ std::vector<fs::path> write_bundles(const Show& show, std::vector<const NodeConf
   for (const NodeConfig* node : nodes) {
     written.push_back(bundle_file(show, *node));
     write_bundle(written.back(), node->name,
-                 {root.bundle.derive(node->key()).value(), root.lineage, root.show, node->id});
+                 {root.bundle.issue(node->key()), root.lineage, root.show, node->id});
   }
   return written;
 }
@@ -209,7 +213,9 @@ fs::path find_bundle(const Show& show, const NodeConfig& node) {
     if (newest != nullptr && newest->bundle.key == node.key()) {
       // A file with no lineage cannot tell its successor from another show's bundle, but for where that is.
       const bool may_be_kin = !newest->lineage.empty() || within_site(show, path) == within_site(show, best);
-      if (!may_be_kin || !supersedes(file, *newest)) continue;
+      const bool is_upgraded = newest->is_from_before_shares && !file.is_from_before_shares &&
+                               has_same_secrets(file.bundle, newest->bundle);
+      if (!is_upgraded && (!may_be_kin || !supersedes(file, *newest))) continue;
     }
     best = path;
     newest = &file;
@@ -226,17 +232,11 @@ BundleFile load_bundle_file(const Show& show, const NodeConfig& node) try {
         "{}: is missing; `framelock secrets SHOW` writes it, where a router's bundle is", file.string()));
   }
   BundleFile contents = read_bundle(file);
-  const Bundle& bundle = contents.bundle;
-  if (bundle.key == kRetiredKey) {
-    throw InputError(fmt::format(
-        "{}: is out of date, since each receiver now has a secret of its own; run `framelock secrets "
-        "SHOW` where a router's bundle is, and copy the new file here",
-        file.string()));
-  }
-  if (bundle.key != node.key()) {
+  check_up_to_date(file, contents, node.key() == kRootKey);
+  if (contents.bundle.key != node.key()) {
     throw InputError(fmt::format(
         "{}: was not made for {}{}", file.string(), node.name,
-        is_outdated(bundle, node) ? " as this show has it; `framelock secrets SHOW` makes a new one" : ""));
+        is_outdated(contents, node) ? " as this show has it; `framelock secrets SHOW` makes a new one" : ""));
   }
   return contents;
 } catch (const fs::filesystem_error& error) {
@@ -273,9 +273,8 @@ Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& 
   return next;
 }
 
-std::set<std::string> root_marks(const Show& show, const NodeConfig& node) {
-  const std::vector<std::string> marks = lineage_of(read_bundle(bundle_file(show, node)));
-  return {marks.begin(), marks.end()};
+std::vector<std::string> root_marks(const Show& show, const NodeConfig& node) {
+  return lineage_of(read_bundle(find_bundle(show, node)));
 }
 
 std::vector<fs::path> find_retired_bundles(const Show& show) {
@@ -291,6 +290,14 @@ std::vector<fs::path> find_retired_bundles(const Show& show) {
   return retired;
 }
 
+bool has_bundle_from_before_shares(const Show& show) {
+  const Folder folder = read_folder(show);
+  return std::ranges::any_of(show.nodes, [&](const auto& node) {
+    const BundleFile* own = lookup(folder.bundles, bundle_file(show, node.second));
+    return own != nullptr && own->is_from_before_shares && node.second.key() != kRootKey;
+  });
+}
+
 std::vector<fs::path> write_missing_bundles(const Show& show) {
   set_aside_other_shows(show);
   const Folder folder = read_folder(show);
@@ -302,8 +309,7 @@ std::vector<fs::path> write_missing_bundles(const Show& show) {
     const NodeConfig& node = show.nodes.at(id);
     const fs::path file = bundle_file(show, node);
     const auto own = fs::exists(file) ? std::optional(read_bundle(file)) : std::nullopt;
-    if (!own || is_outdated(own->bundle, node) ||
-        (known && is_known_retired(folder, own->bundle, known->bundle))) {
+    if (!own || is_outdated(*own, node) || (known && is_known_retired(folder, own->bundle, known->bundle))) {
       missing.push_back(&node);
     } else if (own->show != identity) {
       of_no_show_or_another.emplace_back(&node, *own);

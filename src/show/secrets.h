@@ -24,11 +24,14 @@ ShowIdentity load_identity(const Show& show, const NodeConfig& node);
 /// For a node that is running on `in_use`. It also throws if the two have no secret in common.
 Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use);
 
-/// The marks of every root secret that this router's or desk's show has had, by its bundle.
-std::set<std::string> root_marks(const Show& show, const NodeConfig& node);
+/// The marks of every root secret that this router's or desk's show has had, by its bundle, oldest first.
+std::vector<std::string> root_marks(const Show& show, const NodeConfig& node);
 
 /// The files of the show's nodes that do not derive from the secret in use, as far as this folder tells.
 std::vector<std::filesystem::path> find_retired_bundles(const Show& show);
+
+/// Whether a node has one that a release before 5.0.0 wrote, and needs a new one.
+bool has_bundle_from_before_shares(const Show& show);
 
 /// Writes a bundle for each node that has none, or one that is out of date or retired, and returns the new
 /// files. Only a folder without any bundle gets a new secret, and only one that has neither a key nor a

@@ -115,10 +115,8 @@ struct NodeConfig {
   bool dials_out(Path path) const { return path != kLan && !paths[path].address.is_set(); }
   /// This node and its twin, if it has one, in the order of their legs.
   std::vector<Id> with_twin() const;
-  /// Twin receivers are trusted as one, and share the first's.
-  KeyId key() const {
-    return role == Role::kRouter || role == Role::kDesk ? kRootKey : edge_key(is_second_twin ? twin : id);
-  }
+  KeyId key() const { return role == Role::kRouter ? kRootKey : edge_key(id); }
+  bool is_router_or_desk() const { return role == Role::kRouter || role == Role::kDesk; }
   /// A gateway's.
   Id venue() const { return venues.at(0); }
   bool sends(const Flow& flow) const { return std::ranges::count(venues, flow.site) > 0; }

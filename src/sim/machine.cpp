@@ -44,7 +44,7 @@ NodeSetup Machine::setup(ShowPtr show) {
   if (records == nullptr) show = numbered(*show, reloads_ + 1);
   return {std::move(show),
           config_.id,
-          *Bundle{}.derive(config_.key()),
+          Bundle{}.issue(config_.key()),
           *this,
           records != nullptr ? *records : no_disk_,
           show_key};

@@ -18,7 +18,7 @@ void Keyring::replace(const Bundle& bundle) {
 }
 
 std::optional<SessionCipher> Keyring::cipher(KeyId under, Id sender, Id recipient, Session session) const {
-  if (under != key_ && key_ != kRootKey) return std::nullopt;
+  if (!gives(key_, under)) return std::nullopt;
   return SessionCipher(*this, under, sender, recipient, session);
 }
 
@@ -33,10 +33,8 @@ SessionCipher::SessionCipher(Keyring keyring, KeyId under, Id sender, Id recipie
 SessionCipher::Keys SessionCipher::derive() const {
   const std::uint32_t version = keyring_.shared_->version;
   const Bundle bundle = keyring_.bundle();
-  const auto under = [&](const Secret& secret) {
-    return Bundle{bundle.key, secret}.cipher(under_, sender_, recipient_, session_);
-  };
-  return {version, under(bundle.secret).value(), bundle.spare ? under(*bundle.spare) : std::nullopt};
+  const auto under = [&](const Bundle& held) { return held.cipher(under_, sender_, recipient_, session_); };
+  return {version, under(bundle).value(), bundle.spare ? under(bundle.of_spare()) : std::nullopt};
 }
 
 bool SessionCipher::decrypt(std::uint64_t counter, Bytes header, Bytes encrypted, std::uint8_t* plain) const {

@@ -26,7 +26,7 @@ class TokenFiles : public testing::Test {
     return grants;
   }
   void save_at_desk(const TokenTable& table) const {
-    write_token_copy(desk, load_bundle(*show, desk), table);
+    write_token_copy(desk, root_marks(*show, desk).front(), table);
   }
 
   Scratch scratch;
@@ -136,6 +136,28 @@ TEST_F(TokenFiles, ADamagedCopyDoesNotStopAWithdrawal) {
   write_private_file(desk.store / "tokens-0.json", "[{");
   withdraw_token(*show, "anna");
   EXPECT_THAT(by_name(), IsEmpty());
+}
+
+TEST_F(TokenFiles, NoOneDamagedFileOfAStoreLosesAWithdrawal) {
+  const TokenTable table{.withdrawn = {"gone"}};
+  save_at_desk(table);
+  for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(desk.store), {})) {
+    save_at_desk(table);
+    write_private_file(file, "[{");
+    EXPECT_THAT(read_token_copy(*show, desk).withdrawn, ElementsAre("gone")) << file;
+  }
+}
+
+TEST_F(TokenFiles, AnEngineersTokenThatHasNoEndGetsOneWhichOldCopiesDoNotUndo) {
+  const std::string token = issue_tokens(*show, {{"engineer", {"*"}, true}}).front();
+  write_private_file(local_token_file(show->secrets), token + "\n");
+  TokenTable old = read_tokens(*show).shared;
+  save_at_desk(old);
+  EXPECT_TRUE(limit_local_token(*show));
+  EXPECT_TRUE(by_name().at("engineer").expires);
+  old.merge(read_token_file(show->secrets).shared);
+  EXPECT_EQ(old, read_tokens(*show).shared);
+  EXPECT_FALSE(limit_local_token(*show));
 }
 
 TEST_F(TokenFiles, ATableTooLargeToSendIsRefusedAndNothingChanges) {

@@ -1,10 +1,10 @@
 // What a node refuses: wrong secrets, wrong roles, replays and junk.
-#include <gtest/gtest-spi.h>
 #include <rapidcheck.h>
 
 #include "link/packet.h"
 #include "link/replay_window.h"
 #include "link/rig.h"
+#include "router/nat_bindings.h"
 
 namespace framelock {
 namespace {
@@ -15,10 +15,12 @@ using testing::SizeIs;
 
 constexpr const char* kRouter = "london/r1";
 
-/// Starts a node that holds v1's secret, and takes it for the secret of whatever it claims to be.
-BareNode& start_with_secret_of_v1(Rig& rig, std::string_view name) {
+/// Starts a node that holds another's bundle, and takes it for that of whatever it claims to be.
+BareNode& start_with_secret_of(Rig& rig, std::string_view owner, std::string_view name) {
   NodeSetup setup = rig.machine(name).setup(rig.show);
-  setup.keyring.replace({setup.keyring.key(), rig.machine("v1").setup(rig.show).keyring.bundle().secret});
+  Bundle stolen = rig.machine(owner).setup(rig.show).keyring.bundle();
+  stolen.key = setup.keyring.key();
+  setup.keyring.replace(stolen);
   rig.machine(name).run(std::make_unique<BareNode>(setup));
   return rig.node(name);
 }
@@ -72,7 +74,7 @@ TEST(Refusals, AVenuesSecretCannotPassForADeskARouterAReceiverOrAnotherVenue) {
                                     {"v2", Topic::kSourceStatus}}) {
     Rig rig;
     rig.start(kRouter).active = {id_of(name)};
-    start_with_secret_of_v1(rig, name);
+    start_with_secret_of(rig, "v1", name);
     rig.world.run_for(1s);
     rig.send(name, kRouter, topic);
     rig.world.run_for(1s);
@@ -85,15 +87,31 @@ TEST(Refusals, AVenuesSecretCannotPassForADeskARouterAReceiverOrAnotherVenue) {
 TEST(Refusals, AReceiversSecretCannotPassForAnotherReceiver) {
   Rig rig;
   rig.start(kRouter).active = {id_of("madrid/receiver")};
-  NodeSetup setup = rig.machine("madrid/receiver").setup(rig.show);
-  setup.keyring.replace(
-      {setup.keyring.key(), rig.machine("london/receiver").setup(rig.show).keyring.bundle().secret});
-  rig.machine("madrid/receiver").run(std::make_unique<BareNode>(setup));
+  start_with_secret_of(rig, "london/receiver", "madrid/receiver");
   rig.world.run_for(1s);
   rig.send("madrid/receiver", kRouter, Topic::kReceiverReport);
   rig.world.run_for(1s);
   EXPECT_THAT(rig.node(kRouter).inbox, IsEmpty());
   EXPECT_THAT(rig.alarms(kRouter, "wrong_secret"), HasSubstr("madrid/receiver"));
+}
+
+TEST(Refusals, ADesksBundlePassesForNoOtherNodeWithAnyPeer) {
+  const auto is_heard = [](const char* owner, const char* name, const char* peer) {
+    Rig rig;
+    rig.start(peer).active = {id_of(name)};
+    start_with_secret_of(rig, owner, name);
+    rig.world.run_for(1s);
+    return rig.metric(peer, "control_packets_accepted_total") > 0;
+  };
+  for (const auto& [name, peer] : {std::pair{"madrid/r1", kRouter},
+                                   {kRouter, "v1"},
+                                   {"v1", kRouter},
+                                   {"madrid/desk", kRouter},
+                                   {"madrid/desk", "v1"},
+                                   {"london/receiver", "madrid/desk"}}) {
+    EXPECT_TRUE(is_heard(name, name, peer)) << name << " to " << peer;
+    EXPECT_FALSE(is_heard("london/desk", name, peer)) << name << " to " << peer;
+  }
 }
 
 TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesItsStatusAndSignedFiles) {
@@ -114,7 +132,7 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesItsStatusAndSignedFiles) 
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {
   Rig rig;
-  start_with_secret_of_v1(rig, kRouter);
+  start_with_secret_of(rig, "v1", kRouter);
   rig.start("v2");
   rig.start("london/receiver");
   rig.world.run_for(10s);
@@ -155,10 +173,30 @@ bool copies_draw_a_path_away(const std::string& text) {
                              [](const PathHealth& path) { return path.address.port == 666; });
 }
 
-TEST(Refusals, KnownBugCopiesDrawNoPathFromANodeThatGivesOnlyItsBind) {
+TEST(Refusals, CopiesDrawNoPathFromANodeThatGivesOnlyItsBind) {
   ASSERT_FALSE(copies_draw_a_path_away(rig_show()));
   const std::string behind_nat = replaced(rig_show(), "address = \"10.1.1.1", "bind = \"10.1.1.1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(copies_draw_a_path_away(behind_nat)), "behind_nat");
+  EXPECT_FALSE(copies_draw_a_path_away(behind_nat));
+}
+
+TEST(Refusals, CopiesOfKeepalivesDrawNoOutputFromAReceiverThatDialsOut) {
+  const Address home = *Address::parse("198.51.100.1:4000");
+  NodeConfig receiver{.id = id_of("receiver"), .role = Role::kReceiver};
+  receiver.paths.resize(2);
+  PeerLink to{.peer = &receiver, .worker = 0};
+  to.link.up = to.link.paths[1].up = true;
+  to.link.paths[1].address = home;
+  NatBindings bindings;
+  for (int round = 1; round <= 100; ++round) {
+    const Keepalive keepalive{{id_of(kRouter), 0, receiver.id, 0, 1}, ShowTime(round * kKeepalivePeriod)};
+    const Address outside = home.plus(1 + round / 50);
+    bindings.hear({keepalive, *Address::parse("203.0.113.66:666")}, home);
+    bindings.hear({keepalive, outside}, home);
+    Route route;
+    bindings.lay_lanes(route, id_of(kRouter), 0, to, {}, 1s);
+    ASSERT_THAT(route.lanes, SizeIs(1));
+    ASSERT_EQ(route.lanes[0].address, outside) << round;
+  }
 }
 
 TEST(Refusals, CopiesThatWinEveryRaceFromTheStartDrawNoPathFromAListedAddress) {

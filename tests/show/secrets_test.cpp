@@ -24,7 +24,8 @@ class Secrets : public testing::Test {
   fs::path file(std::string_view node) const { return bundle_file(*show, show->nodes.at(id_of(node))); }
   Bundle bundle(std::string_view node) const { return load_bundle(*show, show->nodes.at(id_of(node))); }
   void add_venue() { show = parse_show(small_show() + venue_text(3, 1), scratch / "show.toml"); }
-  /// Every bundle of an earlier version is written again, to name the show. These got another secret too.
+  /// Every bundle of an earlier version is written again, to name the show. These got a secret that the old
+  /// one did not give.
   std::vector<std::string> bring_up_to_date() const {
     std::map<std::string, Bundle> before;
     for (const auto& [id, node] : show->nodes) before[node.name] = read_bundle(file(node.name)).bundle;
@@ -32,7 +33,8 @@ class Secrets : public testing::Test {
     std::vector<std::string> renewed;
     for (const auto& [id, node] : show->nodes) {
       EXPECT_EQ(load_identity(*show, node), read_show_key(show->secrets).value().identity());
-      if (bundle(node.name) != before.at(node.name)) renewed.push_back(node.name);
+      if (bundle(node.name).derive(node.key()) != before.at(node.name).derive(node.key()))
+        renewed.push_back(node.name);
     }
     return renewed;
   }
@@ -79,6 +81,25 @@ TEST_F(Secrets, AreReplacedWhileNodesOneStepApartHearEachOtherAndThenTheOldOneOp
     }
     EXPECT_EQ(hears(router, thief), step < 3);
     EXPECT_EQ(hears(thief, router), step < 2);
+  }
+}
+
+TEST_F(Secrets, SoIsTheKeyBetweenADeskAndAGateway) {
+  const auto cipher_of = [](const Keyring& keyring) {
+    return keyring.cipher(key_between(edge_key(id_of("v1")), edge_key(id_of("london/desk"))), {}, {}, 7)
+        .value();
+  };
+  const SessionCipher thief = cipher_of(bundle("london/desk"));
+  std::map<std::string, Keyring> nodes{{"v1", bundle("v1")}, {"london/desk", bundle("london/desk")}};
+  const SessionCipher venue = cipher_of(nodes.at("v1"));
+  const SessionCipher desk = cipher_of(nodes.at("london/desk"));
+  for (const int step : {1, 2, 3}) {
+    replace_secrets(*show, step);
+    for (auto& [name, keyring] : nodes) {
+      keyring.replace(load_next_bundle(*show, show->nodes.at(id_of(name)), keyring.bundle()));
+      EXPECT_TRUE(hears(venue, desk) && hears(desk, venue)) << name << " at step " << step;
+    }
+    EXPECT_EQ(hears(venue, thief), step < 3);
   }
 }
 
@@ -147,9 +168,10 @@ class OldSecrets : public Secrets {
   }
 };
 
-TEST_F(OldSecrets, OnlyAReceiversIsReplacedAndUntilThenItSaysWhatToDo) {
-  EXPECT_THAT(refusal([&] { bundle("london/receiver"); }),
-              testing::AllOf(HasSubstr("out of date"), HasSubstr("run `framelock secrets SHOW`")));
+TEST_F(OldSecrets, OnlyAReceiversIsReplacedAndUntilThenEachSaysWhatToDo) {
+  for (const char* name : {"london/receiver", "london/desk", "v1"})
+    EXPECT_THAT(refusal([&] { bundle(name); }),
+                testing::AllOf(HasSubstr("out of date"), HasSubstr("run `framelock secrets SHOW`")));
   EXPECT_THAT(bring_up_to_date(), ElementsAre("london/receiver"));
   for (const auto& [id, node] : show->nodes)
     EXPECT_EQ(bundle(node.name).secret, bundle("london/r1").derive(node.key())->secret) << node.name;
@@ -169,7 +191,7 @@ TEST_F(OldSecrets, AReceiversMachineCannotReplaceItsOwnAndLosesNothing) {
   const std::string old = read_private_file(file("london/receiver"));
   fs::remove_all(show->secrets);
   write_private_file(file("london/receiver"), old);
-  EXPECT_THAT(refusal([&] { write_missing_bundles(*show); }), HasSubstr("a router's or a desk's"));
+  EXPECT_THAT(refusal([&] { write_missing_bundles(*show); }), HasSubstr("a router's, and there is none"));
   EXPECT_EQ(read_private_file(file("london/receiver")), old);
 }
 
@@ -206,7 +228,7 @@ TEST_F(Secrets, ARenamedVenuesReceiverKeepsItsBundleToo) {
 TEST_F(Secrets, AVenuesMachineCannotMakeMore) {
   fs::remove_all(show->secrets / "london");
   EXPECT_THAT(refusal([&] { write_missing_bundles(*show); }),
-              HasSubstr("derive from a router's or a desk's"));
+              HasSubstr("derive from a router's, and there is none"));
   EXPECT_FALSE(fs::exists(show->secrets / "london"));
 }
 
@@ -219,8 +241,8 @@ TEST_F(Secrets, RefusesABundleThatIsExposedMisplacedDamagedOrNewer) {
   EXPECT_THAT(cause(), HasSubstr("was not made for v1"));
   write_private_file(file("v1"), replaced(good, "secret = \"", "secret = \"00"));
   EXPECT_THAT(cause(), HasSubstr("must be 64 hexadecimal digits"));
-  write_private_file(file("v1"), replaced(good, "version = 4", "version = 5"));
-  EXPECT_THAT(cause(), HasSubstr("reads up to version 4"));
+  write_private_file(file("v1"), replaced(good, "version = 5", "version = 6"));
+  EXPECT_THAT(cause(), HasSubstr("reads up to version 5"));
 }
 
 /// The secrets are replaced while a node is away, and its bundle of before is put back when it returns.
@@ -302,11 +324,10 @@ TEST_F(Secrets, ThoseOfAnotherShowInAFolderBelowAreNeitherTakenNorDeleted) {
   const fs::path fixture = SOURCE_DIR "/tests/show/fixtures/bundles-2-at-step-2";
   for (const auto& [id, node] : show->nodes)
     write_private_file(file(node.name), read_text_file(fixture / (node.name + ".bundle")));
-  const Bundle own = bundle("v1");
   Show rehearsal = *show;
   rehearsal.secrets /= "rehearsal";
   write_missing_bundles(rehearsal);
-  EXPECT_EQ(bundle("v1"), own);
+  EXPECT_EQ(find_bundle(*show, show->nodes.at(id_of("v1"))), file("v1"));
   replace_secrets(*show, 3);
   EXPECT_TRUE(fs::exists(rehearsal.secrets / "london/r1.bundle"));
 }
@@ -360,10 +381,10 @@ TEST_F(Secrets, ThoseOfVersionTwoFinishTheReplacementThatTheyWereIn) {
   const fs::path fixture = SOURCE_DIR "/tests/show/fixtures/bundles-2-at-step-2";
   for (const auto& [id, node] : show->nodes)
     write_private_file(file(node.name), read_text_file(fixture / (node.name + ".bundle")));
-  const Bundle before = bundle("v1");
+  const Bundle before = read_bundle(file("v1")).bundle;
   EXPECT_THAT(bring_up_to_date(), testing::IsEmpty());
   replace_secrets(*show, 3);
-  EXPECT_EQ(bundle("v1"), (Bundle{before.key, before.secret}));
+  EXPECT_EQ(bundle("v1").derive(before.key), (Bundle{before.key, before.secret}));
   EXPECT_EQ(root_marks(*show, show->nodes.at(id_of("london/r1"))).size(), 2);
 }
 

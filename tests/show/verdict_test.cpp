@@ -1,5 +1,4 @@
 // Changes that would cost a picture, a booking or a breakaway, though they remove nothing by name.
-#include <gtest/gtest-spi.h>
 
 #include "show/output_shape.h"
 #include "show/reload.h"
@@ -124,25 +123,24 @@ class VerdictOnTwins : public testing::Test {
   const std::string second_alone = with("", R"(receiver = "london/receiver2")");
 };
 
-TEST_F(VerdictOnTwins, APairDoesNotEndOnTheTwinWhoseSecretWouldChange) {
-  EXPECT_THAT(verdict(pair, second_alone), HasSubstr("need another secret"));
+TEST_F(VerdictOnTwins, APairCanEndOnEitherTwin) {
+  EXPECT_EQ(verdict(pair, second_alone), kAccepted);
   EXPECT_EQ(verdict(pair, first_alone), kAccepted);
+}
+
+TEST_F(VerdictOnTwins, APairBeginsOnlyFromItsFirstTwin) {
   EXPECT_EQ(verdict(first_alone, pair), kAccepted);
+  EXPECT_THAT(verdict(second_alone, pair), HasSubstr("would restart to join a pair"));
 }
 
-TEST_F(VerdictOnTwins, KnownBugAPairCanEndOnItsSecondTwin) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict(pair, second_alone), kAccepted), "another secret");
-}
-
-TEST_F(VerdictOnTwins, KnownBugEachHasAKeyOfItsOwnAndSoHasADesk) {
+TEST_F(VerdictOnTwins, EachHasAKeyOfItsOwnAndSoHasADesk) {
   const auto share_a_key = [](const std::string& text, std::string_view one, std::string_view other) {
     const ShowPtr show = parse_show(text);
     return show->nodes.at(id_of(one)).key() == show->nodes.at(id_of(other)).key();
   };
   ASSERT_FALSE(share_a_key(first_alone, "london/receiver", "london/receiver2"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(share_a_key(pair, "london/receiver", "london/receiver2")),
-                          "receiver2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(share_a_key(pair, "london/desk", "london/r1")), "desk");
+  EXPECT_FALSE(share_a_key(pair, "london/receiver", "london/receiver2"));
+  EXPECT_FALSE(share_a_key(pair, "london/desk", "london/r1"));
 }
 
 TEST(Verdict, TheDigestCoversWhatOnlyOneNodeActsOn) {

@@ -75,6 +75,28 @@ TEST(Bundle, AnEdgeNodeSharesItsOwnKeyWithTheHubsAndHasNoOthers) {
   }
 }
 
+TEST(Bundle, EachPairOfEdgeNodesHasAKeyThatNoThirdHas) {
+  const Bundle root{kRootKey, {42}};
+  const std::array keys{edge_key(kVenue), edge_key(kOther), KeyId{2}, KeyId{UINT32_MAX - 1}};
+  std::set<Buffer> tags;
+  for (const KeyId one : keys) {
+    for (const KeyId other : keys) {
+      if (one >= other) continue;
+      const KeyId pair = key_between(one, other);
+      const Buffer tag = commit(*root.cipher(pair, kVenue, kOther, 1));
+      EXPECT_TRUE(tags.insert(tag).second);
+      EXPECT_TRUE(tags.insert(commit(*Bundle{}.cipher(pair, kVenue, kOther, 1))).second);
+      for (const KeyId holder : keys) {
+        Bundle held = root.issue(holder);
+        const bool is_an_end = holder == one || holder == other;
+        EXPECT_EQ(held.cipher(pair, kVenue, kOther, 1).has_value(), is_an_end);
+        if (!is_an_end) held.key = one;
+        EXPECT_EQ(commit(*held.cipher(pair, kVenue, kOther, 1)) == tag, is_an_end);
+      }
+    }
+  }
+}
+
 TEST(Bundle, AMediaSessionNamesItsMode) {
   // Two messages under one nonce differ as their plain texts do in GCM, which is a stream cipher. In OCB they
   // do not.
