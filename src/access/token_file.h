@@ -24,7 +24,8 @@ std::filesystem::path token_file(const std::filesystem::path& secrets);
 /// Where the command line looks for its user's own token.
 std::filesystem::path local_token_file(const std::filesystem::path& secrets);
 
-/// What a node has saved. A damaged file is passed over: another has its withdrawals, and other nodes have its tokens.
+/// What a node has saved. A damaged file is passed over: another has its withdrawals, and other nodes have
+/// its tokens.
 TokenTable read_token_copy(const Show& show, const NodeConfig& node);
 /// What the nodes that run from this machine's secrets folder have saved.
 TokenTable read_token_copies(const Show& show);
@@ -41,9 +42,10 @@ KnownTokens parse_tokens(std::string_view text);
 KnownTokens read_token_file(const std::filesystem::path& secrets);
 /// The file and the copies together.
 KnownTokens read_tokens(const Show& show);
-/// Returns a new token for each grant. An operator has one token at most, so one that is in force is an error,
-/// unless the new one `replaces` it.
-std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>& grants, bool replaces = false);
+/// Returns a new token for each grant. An operator has one token at most, so one that is in force is an
+/// error, unless the new one `replaces` it.
+std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>& grants,
+                                      bool replaces = false);
 /// Issues a supervisor's token for every production to "engineer", and leaves it where the command line finds
 /// it.
 std::string issue_local_token(const Show& show);

@@ -21,7 +21,7 @@ class TokenKeeper {
   Node& node_;
   TokenSync& sync_;
   NodeConfig config_;
-  std::string mark_;  ///< Of the show's first secret, which every later bundle lists.
+  std::string mark_;                       ///< Of the show's first secret, which every later bundle lists.
   Latest<std::filesystem::path> secrets_;  ///< A reload may move the folder.
   std::optional<std::array<std::int64_t, 4>> file_version_;
   // What was last given to the saver.

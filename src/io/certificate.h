@@ -42,7 +42,7 @@ class Certificate {
   std::optional<FileTimes> loaded_times_;
   Latest<Loaded> loaded_;
   Latest<std::string> refusal_;  ///< Of files that have changed since.
-  int failed_looks_ = 0;  ///< In a row.
+  int failed_looks_ = 0;         ///< In a row.
   ServiceThread thread_;
 };
 

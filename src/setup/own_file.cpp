@@ -1,6 +1,7 @@
 #include "setup/own_file.h"
 
 #include "setup/edited_addresses.h"
+#include "setup/home.h"
 #include "show/change.h"
 #include "show/digest.h"
 #include "show/input_error.h"

@@ -20,6 +20,12 @@ TEST(Child, StopsEvenWhilePaused) {
   EXPECT_EQ(child.stop(60s), 128 + SIGTERM);
 }
 
+TEST(Child, OutlivesAReloadAtItsVeryStart) {
+  Child child({"sleep", "600"});
+  child.signal(SIGHUP);
+  EXPECT_EQ(child.stop(60s), 128 + SIGTERM);
+}
+
 TEST(Child, IsKilledIfItIgnoresTheRequestToStop) {
   const Scratch scratch;
   Child child({"sh", "-c", "trap '' TERM; echo ready; exec sleep 600"}, scratch / "log");
