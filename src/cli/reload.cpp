@@ -35,14 +35,14 @@ std::vector<Asker>& askers() {
 
 /// SIGHUP would end a program that is still being loaded. A node holds it back before it starts any thread.
 void wait_for_threads(pid_t node) {
+  constexpr Duration kLongestLoad = 10s;
   constexpr Duration kBetweenLooks = 10ms;
-  for (Duration left = kPatience.tv_sec * 1s; left > 0s; left -= kBetweenLooks) {
+  for (Duration left = kLongestLoad; left > 0s; left -= kBetweenLooks) {
     std::error_code gone;
     if (std::distance(std::filesystem::directory_iterator(fmt::format("/proc/{}/task", node), gone), {}) != 1)
       return;
     std::this_thread::sleep_for(kBetweenLooks);
   }
-  throw std::runtime_error(fmt::format("process {} is not a running node", node));
 }
 
 void reload(pid_t node) {

@@ -255,7 +255,7 @@ ShowIdentity load_identity(const Show& show, const NodeConfig& node) {
 }
 
 Bundle load_next_bundle(const Show& show, const NodeConfig& node, const Bundle& in_use) {
-  const Bundle next = load_bundle(show, node);
+  Bundle next = load_bundle(show, node);
   const auto refuse = [&](std::string_view cause) {
     throw InputError(fmt::format("{}: {}; restart {} if that is meant", find_bundle(show, node).string(),
                                  cause, node.name));

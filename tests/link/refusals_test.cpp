@@ -193,7 +193,7 @@ TEST(Refusals, CopiesOfKeepalivesDrawNoOutputFromAReceiverThatDialsOut) {
     bindings.hear({keepalive, *Address::parse("203.0.113.66:666")}, home);
     bindings.hear({keepalive, outside}, home);
     Route route;
-    bindings.lay_lanes(route, id_of(kRouter), 0, to, Protection::kCoded, 1s);
+    bindings.lay_lanes(route, id_of(kRouter), 0, to, Supply::whole(Rate{}), 1s);
     ASSERT_THAT(route.lanes, SizeIs(1));
     ASSERT_EQ(route.lanes[0].address, outside) << round;
   }

@@ -75,10 +75,10 @@ TEST(TwinSettings, EitherTwinWritesOneSdpWithBothLegs) {
   }
 }
 
-TEST(TwinSettings, TwinsShareAKeyThatNoOtherReceiverHas) {
+TEST(TwinSettings, EachTwinHasAKeyThatNoOtherReceiverHas) {
   const ShowPtr show = parse_show(twins_text());
   const auto key = [&](const char* name) { return show->nodes.at(id_of(name)).key(); };
-  EXPECT_EQ(key("madrid/receiver2"), key("madrid/receiver"));
+  EXPECT_NE(key("madrid/receiver2"), key("madrid/receiver"));
   EXPECT_NE(key("madrid/receiver"), key("london/receiver"));
 }
 
