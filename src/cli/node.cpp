@@ -21,6 +21,7 @@
 #include "rtp/ingest.h"
 #include "rtp/stills.h"
 #include "sidecar/supervisor.h"
+#include "tally/guard.h"
 #include "tally/sender.h"
 #include "venue/venue.h"
 
@@ -43,8 +44,9 @@ using OpenProcess = std::function<std::unique_ptr<NodeProcess>()>;
 Step run_venue(NodeShow& show, const Platform& /*platform*/, const OpenProcess& open) {
   const auto process = open();
   TallySender tally("venue_tally_packets_total");
+  LampGuard guard(tally);
   Venue venue(process->setup(show.records()));
-  venue.connect(tally);
+  venue.connect(guard);
   venue.add_reporter([&](Status& status) { tally.report(status); });
   proxy::Proxies proxies(process->service_setup(), venue, venue.shared_timebase());
   proxy::ContentMonitor content(process->service_setup(), venue);
@@ -219,6 +221,10 @@ void add_node(CLI::App& app, Role role, const std::string& purpose, Run run) {
 }  // namespace
 
 void add_nodes(CLI::App& app) {
+  app.add_subcommand("guard-lamps", "A gateway starts this for itself")->group("")->callback([] {
+    TallySender sender("");
+    guard_lamps(sender);
+  });
   add_node(app, Role::kVenue, "Run a venue's gateway, which sends its cameras", run_venue);
   add_node(app, Role::kRouter, "Run a router, which holds schedules and makes outputs", run_router);
   add_node(app, Role::kReceiver, "Run a receiver, which hands outputs on to playout", run_receiver);

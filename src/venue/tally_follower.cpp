@@ -25,6 +25,18 @@ std::set<Id> productions_to_follow(const Show& show, const NodeConfig& gateway) 
   return productions;
 }
 
+/// A twin would work the lamps on.
+TallyWill will_of(const Show& show, const NodeConfig& gateway) {
+  if (show.twin_of(gateway.id)) return {};
+  std::vector<Buffer> dark;
+  dark.reserve(gateway.api.cameras.size());
+  for (const Id source : gateway.api.cameras)
+    dark.push_back(tsl_display(dark.size(), Lamp::kOff, show.name_of(source)));
+  TallyWill will;
+  for (const TallyConfig& listener : gateway.api.tally) will.push_back({listener.to, dark});
+  return will;
+}
+
 }  // namespace
 
 void TallyFollower::on_show(MonoTime now) {
@@ -35,6 +47,8 @@ void TallyFollower::on_show(MonoTime now) {
   darken();  // Those that the file no longer has.
   listeners_ = std::move(kept);
   outlet_->forget_all_but(listeners);
+  if (TallyWill will = will_of(node_.show(), node_.self()); will != will_)
+    outlet_->send_after_a_crash(will_ = std::move(will));
   auto before = std::exchange(productions_, {});
   for (const Id id : productions_to_follow(node_.show(), node_.self())) {
     productions_[id] = std::move(before.try_emplace(id, Followed{now}).first->second);

@@ -37,6 +37,7 @@ class TallyFollower {
   TallyOutlet* outlet_ = nullptr;
   std::map<Id, Followed> productions_;
   std::map<Address, Displays> listeners_;
+  TallyWill will_;
   std::set<Id> hears_;  ///< As it last told the routers.
   TallyRequest twin_;   ///< The newest that a router has passed on.
   MonoTime twin_lapses_ = MonoTime::min();
