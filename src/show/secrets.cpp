@@ -19,7 +19,8 @@ struct Folder {
   std::vector<InputError> unread;  ///< One node's damaged file must not hold up the others.
 };
 
-Folder read_folder(const Show& show) {
+/// With `words`, only the files that have them. That spares the parsing of every node's share.
+Folder read_folder(const Show& show, const std::string& words = {}) {
   std::set<fs::path> files;
   std::error_code unreadable;
   for (const auto& entry : fs::recursive_directory_iterator(
@@ -33,7 +34,7 @@ Folder read_folder(const Show& show) {
   Folder folder;
   for (const fs::path& file : files) {
     try {
-      folder.bundles[file] = read_bundle(file);
+      if (read_private_file(file).find(words) != std::string::npos) folder.bundles[file] = read_bundle(file);
     } catch (const InputError& error) {
       folder.unread.push_back(error);
     }
@@ -205,9 +206,13 @@ fs::path bundle_file(const Show& show, const NodeConfig& node) {
 fs::path find_bundle(const Show& show, const NodeConfig& node) {
   fs::path best = bundle_file(show, node);
   if (node.key() == kRootKey) return best;
-  const Folder folder = read_folder(show);
+  Folder folder = read_folder(show, std::to_string(static_cast<std::uint64_t>(node.key())));
+  try {
+    if (std::error_code unknown; fs::exists(best, unknown)) folder.bundles[best] = read_bundle(best);
+  } catch (const InputError&) {
+    return best;
+  }
   const BundleFile* newest = lookup(folder.bundles, best);
-  if (std::error_code unknown; newest == nullptr && fs::exists(best, unknown)) return best;
   for (const auto& [path, file] : folder.bundles) {
     if (file.bundle.key != node.key()) continue;
     if (newest != nullptr && newest->bundle.key == node.key()) {
