@@ -6,6 +6,6 @@ Known from the reviews. With a full pipe for a log, a node that could not run ne
 
 **Fix.** The last words have 2 s. The greeting has a thread of its own.
 
-**Test.** `last_words_wait_for_the_log`.
+**Test.** `last_words_wait_for_the_log` and `up_waits_for_its_log`.
 
 **Cost.** Those words are lost if the log takes nothing.

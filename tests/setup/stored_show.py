@@ -39,6 +39,7 @@ def check(plant: Plant, fixture: Path) -> None:
         archive.extractall(plant.folder)
     told = json.loads((plant.folder / "as-told.json").read_text())
     plant.token = told["tokens"][0]
+    plant.make_secrets()
     plant.start()
     # Unpacked stores are copies, which start only by an order.
     wait_for("the order is taken", lambda: plant.run("start", "world").returncode == 0)

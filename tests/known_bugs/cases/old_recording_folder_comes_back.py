@@ -40,7 +40,7 @@ with Show(show) as s:
     if mode in ("upgrade", "refresh"):
         if wait_for(growing, 15) != ["day3"]: give_up("it did not move")
         who = [R] if mode == "refresh" else []
-        s.end(*who, by=signal.SIGTERM); apply_rig.BINARY = NEW; s.start(*who)
+        s.end(*who, by=signal.SIGTERM); s.upgrade(NEW); s.start(*who)
     wait_for(s.is_on_air, 20); time.sleep(3)
     now = wait_for(growing, 15)
     expect("it records in day3", (now, [a for a in s.alarms() if a[0].startswith("show")]), now == ["day3"])

@@ -10,7 +10,7 @@ NEW = apply_rig.BINARY
 if not CONTROL: apply_rig.BINARY = os.environ.get("RELEASE_b50d400b") or apply_rig.give_up("RELEASE_b50d400b must name the program of 4.0.0")
 show = plain_show()
 with Show(show) as s:
-    s.bring_up(); s.end(by=signal.SIGTERM); os.remove(s.home("h/desk") + "/show.toml"); apply_rig.BINARY = NEW; s.start()
+    s.bring_up(); s.end(by=signal.SIGTERM); os.remove(s.home("h/desk") + "/show.toml"); s.upgrade(NEW); s.start()
     if not wait_for(s.is_on_air, 20): give_up("not on air")
     time.sleep(2); show["hub"][0]["desk"][0]["swp08"] = {"listen": f"127.0.0.1:{BASE+65}", "accept": ["127.0.0.1"]}
     if s.apply(show, "--restart")[0]: give_up("apply")

@@ -19,4 +19,7 @@ with Plant() as plant:
     version = plant.api("/v1/status?metric=none")[1]["version"]["number"]
     expect("status 0, and version 2", f"status {done.status} after {time.monotonic() - began:.0f} s ({done.text}), and version {version}",
            done.status == 0 and version == 2)
+    plant.edit("eng", "cameras = 5", "cameras = ")
+    done = plant.run("eng", "reload", pid, timeout=90)
+    expect("a broken file gives status 1", done, done.status == 1)
     finish()

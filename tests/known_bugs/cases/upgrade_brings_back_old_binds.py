@@ -25,7 +25,7 @@ with Show(show) as s:
     s.end(by=signal.SIGTERM); s.start()
     if not wait_for(s.is_on_air, 20): give_up("not on air after a restart of the old release")
     print("before:", bound(), s.alarms())
-    s.end(by=signal.SIGTERM); apply_rig.BINARY = NEW; s.start()
+    s.end(by=signal.SIGTERM); s.upgrade(NEW); s.start()
     up = wait_for(s.is_on_air, 25); time.sleep(3)
     expect("on air after the upgrade", (bound(), sorted({a[0] for a in s.alarms()})), up)
 finish()

@@ -22,7 +22,7 @@ with Show(on(1)) as s:
     for n in s.roles: s.write(on(2), s.home(n))
     s.start()
     if not wait_for(s.is_on_air, 20): give_up("not on air on the edited copies")
-    s.end(by=signal.SIGTERM); apply_rig.BINARY = NEW; s.start()
+    s.end(by=signal.SIGTERM); s.upgrade(NEW); s.start()
     up = wait_for(s.is_on_air, 25)
     expect("on air after the upgrade", sorted({a[:2] for a in s.alarms()}), up)
 finish()

@@ -188,6 +188,14 @@ class Show:
             shutil.copy(os.path.join(self.folder, "show.toml"), folder)
         return folder
 
+    def upgrade(self, program):
+        """Step 3 of the changelog."""
+        global BINARY
+        BINARY = program
+        self.must("secrets", "show.toml")
+        for name in self.roles if self.apart else []:
+            shutil.copy(*(os.path.join(folder, "secrets", name + ".bundle") for folder in (self.folder, self.home(name))))
+
     def spawn(self, words, log, folder):
         with open(os.path.join(self.root, log), "a") as file:
             self.children.append(subprocess.Popen([BINARY, *words], cwd=folder, stdin=subprocess.DEVNULL, stdout=file,
