@@ -32,6 +32,8 @@ constexpr Duration kLookoutInterval = 500ms;
 /// A dead machine must not hold up each of many connections.
 constexpr Duration kPassOverTime = 5s;
 constexpr Duration kRequestTime = 2s;
+/// After this long, a client may have given a request up and turned to the twin.
+constexpr Duration kClientsPatience = 1s;
 /// A stop waits about twice this long for the registry, at most.
 constexpr Duration kUnregisterTime = 300ms;
 /// A twin that has been given a change asks with this, and is asked back at once.
@@ -40,6 +42,14 @@ constexpr const char* kWithNews = "?news";
 constexpr std::size_t kMaxConnections = 128;
 
 static_assert(rtp::AddressHold::kLongestAbsence < Neighbours::kLongestWait);
+
+bool is_old(const http::Request& request) {
+  return ArrivedAt::clock::now() - request.arrived > kClientsPatience;
+}
+
+http::Response held_up_response() {
+  return refusal_response(Refusal("it was held up, and another change has come meanwhile", 503));
+}
 
 Machine this_machine() {
   const auto address_toward = [](const Address& to, const std::string& interface) -> std::optional<Address> {
@@ -80,6 +90,7 @@ class Server::Parts final : private http::Handler {
     thread_.post([this] { look_out(); });
     thread_.every(kLookoutInterval, [this] { look_out(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
+    lookout_thread_.every(kLookoutInterval, [this] { look_for_those_passed_over(); });
     twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
     for (ServiceThread* thread :
          {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
@@ -170,9 +181,15 @@ class Server::Parts final : private http::Handler {
       return welcome(std::string_view(request.target).substr(back.size()), request, std::move(reply));
     if (!is_accepted_change(bay_.node(), request))
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
+    // Requests that waited together, through a pause, come in any order.
+    if (is_old(request) && request.arrived < asked_at_) return reply(held_up_response());
+    asked_at_ = ArrivedAt::clock::now();
     changes_.emplace_back(request, std::move(reply));
     neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
+      // This node may have been away. A twin that is known to be silent is not waited for.
+      if (twin_trouble_.get()->empty()) ask_twin("", Neighbours::kLongestWait);
       thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
+      passes_over_until_ = neighbours_.passes_over_until();
     });
   }
 
@@ -191,9 +208,11 @@ class Server::Parts final : private http::Handler {
     const http::Request request = std::move(changes_.front().first);
     const http::Reply reply = std::move(changes_.front().second);
     changes_.pop_front();
+    if (request.arrived < followed_at_ && is_old(request)) return reply(held_up_response());
     http::Response response = http::failure_response();
     run_or_fail_alone(
         [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });
+    has_changed_since_asking_ |= response.status < 300;
     ask_twin_soon(has_news_, kWithNews);
     poll();
     reply(std::move(response));
@@ -216,18 +235,29 @@ class Server::Parts final : private http::Handler {
     const bool is_back = is_held(asked);
     if (!bay_.has_connections()) return hold_.lift(asked);
     if (std::exchange(is_looking_out_, true)) return;
+    has_changed_since_asking_ = false;
     lookout_thread_.post([this, asked, is_back, show = bay_.show(), self = bay_.node().id] {
       if (is_back) ask_twin("", Neighbours::kLongestWait);
       thread_.post([this, asked, is_back, show, elsewhere = lookout_.ask(*show, self, is_back)] {
         is_looking_out_ = false;
-        // Otherwise it may have taken an address that they have left since.
-        if (show == bay_.show()) {
+        // Otherwise it may have taken or booked an address that they have left since.
+        if (show == bay_.show() && !has_changed_since_asking_) {
           bay_.hear(elsewhere);
           publish();
           if (is_back) hold_.lift(asked);
         }
         if (is_held(platform_.now())) look_out();
       });
+    });
+  }
+
+  /// A receiver that was only cut off does not say that it is back.
+  void look_for_those_passed_over() {
+    if (platform_.now() >= passes_over_until_.load()) return;
+    const auto view = view_.get();
+    lookout_.ask(*view->show, view->self);
+    neighbour_thread_.post([this, heard = lookout_.heard()] {
+      for (const Id receiver : heard) neighbours_.welcome(receiver);
     });
   }
 
@@ -360,7 +390,7 @@ class Server::Parts final : private http::Handler {
 
   void follow_twin(const std::string& record) {
     try {
-      bay_.follow(record, platform_.wall());
+      if (bay_.follow(record, platform_.wall())) followed_at_ = ArrivedAt::clock::now();
       twin_trouble_.publish({});
     } catch (const std::exception& error) {
       twin_trouble_.publish(error.what());
@@ -377,6 +407,7 @@ class Server::Parts final : private http::Handler {
   ServiceThread lookout_thread_;
   asio::steady_timer timer_{thread_.context()};
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<MonoTime> passes_over_until_{};
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> has_heard_news_ = false;
 
@@ -386,6 +417,9 @@ class Server::Parts final : private http::Handler {
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;
   bool is_looking_out_ = false;
+  bool has_changed_since_asking_ = false;
+  ArrivedAt asked_at_;     ///< When a change was last let in.
+  ArrivedAt followed_at_;  ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.
   std::deque<std::pair<http::Request, http::Reply>> changes_;
