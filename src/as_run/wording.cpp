@@ -125,7 +125,7 @@ AsRun Wording::word(const Production& production, const NumberedRow& numbered) c
       row.sources.back().name += " [" + std::to_string(source->late / 1ms) + " ms late]";
   }
   for (; output != nullptr && row.sound_levels < output->sound.size(); ++row.sound_levels) {
-    const auto [sound, picks] = heard_on(show, *output, numbered.sources, row.sound_levels);
+    const auto [sound, picks] = heard_on(show, *output, numbered.sources, row.sound_levels, numbered.under);
     row.sources.push_back(sound != Id{} ? named(sound) : NameOfTheDay{sound, std::string(kSilenceName)});
     if (!picks.empty()) {
       if (sound == Id{}) row.sources.back() = named(output->sound[row.sound_levels].shuffle);

@@ -79,10 +79,10 @@ std::vector<ChannelPick> pick_channels(Buffer& grain, SoundEncoding encoding, st
     const bool is_inside = entry.start <= grain.size() && entry.bytes <= grain.size() - entry.start;
     const auto sound = read_sound(is_inside ? Bytes(grain).subspan(entry.start, entry.bytes) : Bytes());
     const int from = entry.pick.channel;
-    if (sound && sound->source == Id{}) continue;  // A cascade's level is meant to be silent.
     if (!sound || !holds_words_of(format, sound->format) || from < 0 || from >= sound->format.channels ||
         sound->samples.size() != samples * sound->format.sample_bytes()) {
-      lacking.push_back(entry.pick);
+      // A cascade's level may be meant to be silent.
+      if (!sound || sound->source != Id{}) lacking.push_back(entry.pick);
       continue;
     }
     copy_channel(sound->format, sound->samples, from, format, words, channel);

@@ -4,6 +4,7 @@
 
 #include "proxy/content_judge.h"
 #include "proxy/shrinker.h"
+#include "rtp/fields.h"
 #include "rtp/jpeg_xs_picture.h"
 
 namespace framelock::proxy {
@@ -21,6 +22,14 @@ bool is_key_frame(Bytes h264) {
     if (rtp::load<3>(h264, at) == 1 && (h264[at + 3] & 0x1f) == kSequenceParameterSet) return true;
   }
   return false;
+}
+
+/// JPEG XS without its boxes, which may hold a timecode. Each field has its own.
+Buffer codestreams_of(const VideoFormat& format, Bytes picture) {
+  Buffer codestreams;
+  for (const Bytes field : rtp::fields_of(format, picture))
+    rtp::append(codestreams, field.subspan(rtp::jpeg_xs::box_bytes(field)));
+  return codestreams;
 }
 
 void raise_alarm(Status& status, const std::string& name, ContentFault fault, const ContentWatch& watch) {
@@ -67,14 +76,15 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
   Looker(const rtp::Setup& setup, rtp::Service& service, std::shared_ptr<AllWatched> watched)
       : ServiceLoop(setup, service), watched_(std::move(watched)) {}
 
-  void post(std::shared_ptr<Watched> camera, const rtp::Picture& picture) {
+  void post(MonoTime due, std::shared_ptr<Watched> camera, const rtp::Picture& picture) {
     ++camera->waiting;
-    jobs_.post({std::move(camera), picture.frame, picture.pieces.copy(), picture.packets});
+    jobs_.post({due, std::move(camera), picture.frame, picture.pieces.copy(), picture.packets});
     loop().wake();
   }
 
  private:
   struct Job {
+    MonoTime due;
     std::shared_ptr<Watched> camera;
     FrameNumber frame = 0;
     Buffer bytes;
@@ -103,21 +113,21 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
   }
 
   MonoTime on_poll(MonoTime now) override {
-    for (const Job& job : jobs_.take()) {
-      Watched& camera = *job.camera;
-      if (!camera.shrinker) camera.shrinker = make_shrinker(std::get<VideoFormat>(camera.format));
-      if (camera.shrinker) {
-        camera.shrinker->shrink(
-            {job.frame, Pieces(job.bytes), job.packets},
-            [&](FrameNumber frame, const Tile& tile) { camera.find(now, camera.judge.see(frame, tile)); });
-      } else {
-        // The boxes may hold a timecode.
-        const Bytes codestream = Bytes(job.bytes).subspan(rtp::jpeg_xs::box_bytes(job.bytes));
-        camera.find(now, camera.judge.see_coded(job.frame, codestream));
-      }
-      --camera.waiting;
+    for (Job& job : jobs_.take()) queue_.emplace(job.due, std::move(job));
+    if (queue_.empty()) return kNever;
+    const Job job = std::move(queue_.extract(queue_.begin()).mapped());
+    Watched& camera = *job.camera;
+    const auto& format = std::get<VideoFormat>(camera.format);
+    if (!camera.shrinker) camera.shrinker = make_shrinker(format);
+    if (camera.shrinker) {
+      camera.shrinker->shrink(
+          {job.frame, Pieces(job.bytes), job.packets},
+          [&](FrameNumber frame, const Tile& tile) { camera.find(now, camera.judge.see(frame, tile)); });
+    } else {
+      camera.find(now, camera.judge.see_coded(job.frame, codestreams_of(format, job.bytes)));
     }
-    return kNever;
+    --camera.waiting;
+    return now;
   }
 
   void on_status(MonoTime now, Status& status) override {
@@ -127,6 +137,7 @@ class ContentMonitor::Looker final : public rtp::ServiceLoop {
 
   std::shared_ptr<AllWatched> watched_;
   Mailbox<Job> jobs_;
+  std::multimap<MonoTime, Job> queue_;
 };
 
 ContentMonitor::ContentMonitor(const rtp::Setup& setup, const Intake& intake)
@@ -149,7 +160,9 @@ std::shared_ptr<ContentMonitor::Watched> ContentMonitor::find_in_use(Id source) 
 void ContentMonitor::look_at(const Camera& camera, const rtp::Picture& picture) {
   const std::shared_ptr<Watched> watched = find_in_use(camera.id);
   const auto& source = std::get<RtpSource>(camera.source);
-  if (!watched || watched->format != (source.proxy ? *source.proxy : source.picture).format) return;
+  if (!watched || picture.is_again ||
+      watched->format != (source.proxy ? *source.proxy : source.picture).format)
+    return;
   const MonoTime now = clock_.now();
   const bool has_rested = watched->waiting == 0 && now >= watched->posted_at.load() + kLookEvery;
   if (std::get<VideoFormat>(watched->format).encoding == Encoding::kH264) {
@@ -159,7 +172,9 @@ void ContentMonitor::look_at(const Camera& camera, const rtp::Picture& picture) 
     return;  // A lost one is looked at as often as can be, so that it is soon back.
   }
   watched->posted_at = now;
-  static_cast<Looker*>(thread_for(camera.venue))->post(watched, picture);
+  // One that is in use goes first, but no other waits for so long that its verdict lapses.
+  const MonoTime due = intake_.is_wanted(camera.id) ? now : now + kLookEvery;
+  static_cast<Looker*>(thread_for(camera.venue))->post(due, watched, picture);
 }
 
 void ContentMonitor::listen_to(const Sound& sound, const rtp::Picture& samples) {

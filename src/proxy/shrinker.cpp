@@ -52,7 +52,7 @@ class RawShrinker final : public Shrinker {
         step_(std::max(1, format.width / (2 * scaler_.tile().width))) {
     const bool rgb = format.sampling == Sampling::kRgb;
     planes_.layout = {rgb ? AV_PIX_FMT_GBRP : AV_PIX_FMT_YUV444P, format.width / step_,
-                      std::max(1, format.field().height / step_), rgb,
+                      std::max(1, format.field().height / step_), rgb || format.full_range,
                       !rgb && format.colour != Colour::kBt601};
     for (int plane = 0; plane < 3; ++plane) {
       samples_[plane].resize(static_cast<std::size_t>(planes_.layout.width) * planes_.layout.height +
@@ -107,6 +107,12 @@ class H264Shrinker final : public Shrinker {
   }
 
   bool shrink(const rtp::Picture& picture, const Sink& sink) override {
+    if (picture.is_again) {
+      // The decoder has had it, and may have yet to yield it.
+      if (yielded_ == picture.frame - 1) sink(picture.frame, scaler_.tile());
+      shown_twice_.push_back(picture.frame - 1);
+      return true;
+    }
     // Otherwise the decoder would patch the hole with older pictures, and so mix instants.
     if (std::exchange(next_sequence_, picture.packets.end) != picture.packets.first)
       avcodec_flush_buffers(decoder_.get());
@@ -122,7 +128,8 @@ class H264Shrinker final : public Shrinker {
       std::copy_n(frame_->data, planes.data.size(), planes.data.begin());
       std::copy_n(frame_->linesize, planes.strides.size(), planes.strides.begin());
       if (frame_->decode_error_flags != 0 || !scaler_.scale(planes)) return false;
-      sink(frame_->pts, scaler_.tile());
+      sink(yielded_ = frame_->pts, scaler_.tile());
+      if (std::ranges::count(shown_twice_, yielded_) > 0) sink(yielded_ + 1, scaler_.tile());
     }
     return taken;
   }
@@ -137,6 +144,8 @@ class H264Shrinker final : public Shrinker {
 
   Scaler scaler_;
   std::uint16_t next_sequence_ = 0;
+  FrameNumber yielded_ = 0;
+  boost::circular_buffer<FrameNumber> shown_twice_{16};  ///< As many as H.264 may hold back.
   Owned<AVCodecContext, avcodec_free_context> decoder_{
       avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264))};
   Owned<AVPacket, av_packet_free> packet_{av_packet_alloc()};

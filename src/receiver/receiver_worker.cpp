@@ -223,8 +223,9 @@ void ReceiverWorker::give_receipts(ShowTime now, Feed& feed) {
   const Duration way = feed.ways[feed.output->replicas[0] == feed.standby ? 0 : 1];
   const auto whole = [&](FrameNumber frame) { return merger_.whole(*feed.output, feed.id, frame); };
   const auto is_worth_it = [&](const Grain& copy) {
-    // Twins choose between two makings of a frame by both replicas' words.
-    if (feed.twin && may_vary(copy.version)) return false;
+    // Twins choose between two makings of a frame by both replicas' words. And the standby may have a
+    // sound that this copy lacks, or must know that it lacks it too.
+    if ((feed.twin || feed.flow.essence == Essence::kSound) && may_vary(copy.version)) return false;
     return feed.is_standby_far || copy.symbols.size() > kSmallFrameSymbols;
   };
   for (const Receipt& receipt : feed.receipts->write(feed.id, whole, is_worth_it)) {

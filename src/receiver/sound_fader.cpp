@@ -58,6 +58,9 @@ Buffer SoundFader::for_cascade(Bytes incoming, Bytes outgoing) {
   std::optional<SoundFrame> sound = read_sound(incoming);
   const std::optional<SoundFrame> old = read_sound(outgoing);
   if (!sound) return {};
+  // Silence comes with no samples, and is faded into like any other sound.
+  const Buffer zeros(sound->source == Id{} && old ? old->samples.size() : 0);
+  if (!zeros.empty()) sound = SoundFrame{.format = old->format, .samples = zeros};
   if (!old || old->source == Id{} || old->format != sound->format || old->samples.empty() ||
       old->samples.size() != sound->samples.size())
     return sound->picks.empty() ? Buffer() : write_sound(*sound);

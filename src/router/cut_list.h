@@ -19,11 +19,14 @@ struct Cut {
   std::optional<FrameNumber> continues;
   ShowPtr settings;             ///< By which its frames are made, unless that is the router's newest file.
   bool lacks_settings = false;  ///< This router does not have that file, so it makes none.
+  Sources under;                ///< As in Switch.
 
   /// A level that the older file lacks has had no other settings than the newest.
   const Show& settings_of(Id flow, const Show& newest) const {
     return settings && settings->output_flows.contains(flow) ? *settings : newest;
   }
+  /// The flow is added by a file whose frame is still to come.
+  bool precedes(Id flow) const { return settings && !settings->output_flows.contains(flow); }
   bool operator==(const Cut&) const = default;
 };
 

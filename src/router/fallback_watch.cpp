@@ -6,6 +6,7 @@
 #include "schedule/fallback.h"
 #include "schedule/seats.h"
 #include "schedule/sound_levels.h"
+#include "show/shuffles.h"
 
 namespace framelock {
 namespace {
@@ -35,12 +36,16 @@ void put_off_later_holds(const Output& output, Sources& sources) {
   }
 }
 
-/// A level may follow its picture to a sound that no take could put there. To name that would have the whole
-/// fallback refused.
-bool can_hold(const FallbackWatch::Scene& scene, const Output& output, Level level, Id sound) {
-  Sources hold(level, kNotNamed);
-  hold.push_back(sound);
-  return !check_sources(scene.show, scene.production, output, hold);
+LevelSound sound_in(const FallbackWatch::Scene& scene, const Output& output, const Switch& cut,
+                    std::size_t sound) {
+  return level_sound(scene.show, output, cut.cameras, sound, cut.under);
+}
+
+/// A level may follow its picture to a sound of which it can air nothing.
+bool airs(const FallbackWatch::Scene& scene, const Output& output, const Switch& cut, std::size_t sound,
+          Id own) {
+  const Heard heard = heard_on(scene.show, output, cut.cameras, sound, cut.under);
+  return own != Id{} && (heard.source == own || sounds_in(heard.picks).contains(own));
 }
 
 /// Whether a fallback may act when that level has nothing.
@@ -53,7 +58,7 @@ bool is_guarded(const Output& output, const Switch& cut, std::size_t level) {
 /// A level that follows changes its sound without a cut of its own, and each new sound starts the wait again.
 bool has_had_its_time(const FallbackWatch::Scene& scene, const Output& output, std::size_t sound) {
   const Cuts& cuts = scene.state.outputs.at(output.id).cuts;
-  const auto heard = [&](const auto& cut) { return sound_on(scene.show, output, cut.second.cameras, sound); };
+  const auto heard = [&](const auto& cut) { return sound_in(scene, output, cut.second, sound); };
   const auto last = cut_in_force(cuts, scene.committed);
   const FrameNumber waited_from = scene.leaving - scene.show.rate.frames_in(output.fallback.after);
   return std::all_of(cut_in_force(cuts, std::min(waited_from, scene.committed)), last,
@@ -99,6 +104,8 @@ void FallbackWatch::note_sound(const OutputFlow& flow, const SendOutcome& outcom
   levels.resize(output->levels());
   const std::size_t level = output->layers() + flow.level;
   levels[level].note(outcome.frame, cut_of(outcome, *output), level, outcome.missing_levels != 0);
+  if (outcome.how != SendResult::kRepeat)
+    levels[level].last_had_any = std::max(levels[level].last_had_any, outcome.frame);
 }
 
 void FallbackWatch::hear(FrameNumber horizon, const SightingsMessage& message) {
@@ -264,15 +271,16 @@ void FallbackWatch::choose_sounds(const Scene& scene, const Output& output, cons
   for (std::size_t sound = 0; sound < output.sound.size(); ++sound) {
     const auto level = static_cast<Level>(output.initial.size() + sound);
     if (level >= sources.size()) return;
-    const Id heard = sound_on(scene.show, output, cut.cameras, sound);
+    const std::optional<Id> own = sound_in(scene, output, cut, sound).own;
     if (is_held(cut, level)) {
       if (is_dead(scene, output, watched, level)) sources[level] = kFollow;
-    } else if (heard != sound_on(scene.show, output, next, sound) && can_hold(scene, output, level, heard)) {
+    } else if (own && own != level_sound(scene.show, output, next, sound).own &&
+               airs(scene, output, cut, sound, *own)) {
       const std::optional<Lack> lack = lack_of(scene, output, watched, level);
       if (!lack || lack->frames > lately) continue;
       // Sound leaves ahead of a repeat, so what the level last had may be of a brief cut to another camera.
       const Switch& then = cut_in_force(scene.state.outputs.at(output.id).cuts, lack->last_had)->second;
-      if (sound_on(scene.show, output, then.cameras, sound) == heard) sources[level] = heard;
+      if (sound_in(scene, output, then, sound).own == own) sources[level] = *own;
     }
   }
 }
@@ -287,15 +295,21 @@ void FallbackWatch::choose_spares(const Scene& scene, const Output& output, cons
        ++sound) {
     const SoundLevel& config = output.sound[sound];
     const auto level = static_cast<Level>(output.initial.size() + sound);
-    const bool follows = cut.cameras[level] == kFollow && config.follow != Follow::kNothing;
+    const LevelSound made = sound_in(scene, output, cut, sound);
+    const bool is_on_shuffle = scene.show.shuffles.contains(made.source);
+    // With no sound to follow it is not dead. A spare replaces all of a shuffle, so all of that must be.
+    if (made.own == Id{} || (is_on_shuffle && scene.leaving - watched.levels[level].last_had_any <=
+                                                  scene.show.rate.frames_in(output.fallback.after)))
+      continue;
+    const bool follows =
+        (cut.cameras[level] == kFollow || (is_on_shuffle && made.own)) && config.follow != Follow::kNothing;
     if (follows && pictures_can_go && watched.levels[config.layer].repeats > 0 &&
         !is_left_dead(scene, output, watched, static_cast<Level>(config.layer)))
       continue;
     if (config.fallback.empty() || !is_dead(scene, output, watched, level) ||
         !has_had_its_time(scene, output, sound))
       continue;
-    const Id dead = sound_on(scene.show, output, cut.cameras, sound);
-    sources[level] = choose(scene, output, level, config.fallback, dead, is_on_spare(cut, level));
+    sources[level] = choose(scene, output, level, config.fallback, made.source, is_on_spare(cut, level));
     if (sources[level] == kNotNamed) stranded_.insert(output.id);
   }
 }

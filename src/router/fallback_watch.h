@@ -74,6 +74,7 @@ class FallbackWatch {
     FrameNumber repeats = 0;  ///< In a row, for want of this source.
     bool has_shown = false;   ///< This source, since it was taken.
     FrameNumber last_had = 0;
+    FrameNumber last_had_any = 0;  ///< Of a shuffle's sounds. The others go by the level's own.
   };
   /// The dates of an unbroken run of this router's questions that a peer has answered.
   struct AnswerRun {

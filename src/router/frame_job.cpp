@@ -32,16 +32,22 @@ void gather_plain(const Recipe& recipe, const auto& grain_of, Layers& layers) {
 /// For a frame that has a shuffle, or fades from one.
 Layers gather_shuffled(const Recipe& recipe, bool knows_before, const std::shared_ptr<SymbolPool>& pool,
                        const auto& grain_of) {
+  std::vector<Id> absent;
   // The grain is null if none of its sounds has come. The flag says that all have.
   const auto gather = [&](Id source, const std::vector<ChannelPick>& picks) {
     const std::set<Id> wanted = sounds_in(picks);
     std::map<Id, GrainPtr> sounds;
     for (const Id sound : wanted) {
-      if (GrainPtr grain = grain_of(sound)) sounds[sound] = std::move(grain);
+      if (GrainPtr grain = grain_of(sound)) {
+        sounds[sound] = std::move(grain);
+      } else {
+        absent.push_back(sound);
+      }
     }
     const GrainPtr grain = picks.empty()                       ? grain_of(source)
                            : sounds.empty() && !wanted.empty() ? nullptr
                                                                : bundle_sounds(pool, source, picks, sounds);
+    if (picks.empty() && !grain) absent.push_back(source);
     return std::pair(grain, grain && sounds.size() == wanted.size());
   };
   const Id own = recipe.flows.front();
@@ -53,7 +59,8 @@ Layers gather_shuffled(const Recipe& recipe, bool knows_before, const std::share
                 .lacks_outgoing = !is_outgoing_whole,
                 .may_vary = !is_whole || !is_outgoing_whole || !knows_before,
                 .lacks_channels = !is_whole,
-                .lacks_own_sound = !is_whole && sounds_in(recipe.picks).contains(own) && !grain_of(own)};
+                .lacks_own_sound = std::ranges::count(absent, recipe.own) > 0,
+                .absent_sounds = absent};
   // Receivers prefer the copy that has more layers, so one that lacks less gets more.
   if (is_whole) layers.grains.resize(layers.may_vary ? 3 : 4, silence);
   return layers;

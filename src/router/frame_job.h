@@ -11,14 +11,15 @@ inline Id receiver_of(const Route& route) { return route.lanes.empty() ? Id{} : 
 
 /// What is at hand of a frame.
 struct Layers {
-  std::vector<GrainPtr> grains;  ///< Null for each that has not come.
-  std::optional<Id> missing;     ///< The source of one of those.
-  bool lacks_outgoing = false;   ///< All is here but the sound to fade from.
-  std::uint32_t settings = 0;    ///< As in show/packet_settings.h.
-  bool may_vary = false;         ///< The other replica may rightly have other grains.
-  bool lacks_channels = false;   ///< Some of a shuffle's sounds are here, but not all.
-  bool lacks_own_sound = false;  ///< The one that stands on the level is not, so its fallback may act.
-  SourceBits awaited = 0;        ///< All that were looked for and have not come.
+  std::vector<GrainPtr> grains;   ///< Null for each that has not come.
+  std::optional<Id> missing;      ///< The source of one of those.
+  bool lacks_outgoing = false;    ///< All is here but the sound to fade from.
+  std::uint32_t settings = 0;     ///< As in show/packet_settings.h.
+  bool may_vary = false;          ///< The other replica may rightly have other grains.
+  bool lacks_channels = false;    ///< Some of a shuffle's sounds are here, but not all.
+  bool lacks_own_sound = false;   ///< The level's own is not, so a fallback may act.
+  std::vector<Id> absent_sounds;  ///< Of the shuffle's, or of the one that it fades from.
+  SourceBits awaited = 0;         ///< All that were looked for and have not come.
 
   /// Keeps the memory.
   void clear() {

@@ -193,6 +193,11 @@ ShowTime OutputSender::send_frames(ShowTime now, Stream& stream, Trigger& trigge
   trigger.awaited = 0;
   // A still or silence needs no capture, but a receiver turns away a frame that comes long before that.
   const FrameNumber next_captured = kit_.rate.frame_at(now) + 1;
+  // A sound that is back may come after the others, and so after its frame has left without it.
+  std::erase_if(stream.absent_since, [&](const auto& sound) {
+    trigger.awaited |= bit_of(sound.first);
+    return shared_.frames.has_any_begun(sound.first, stream.oldest, next_captured);
+  });
   for (FrameNumber number = stream.oldest; number <= next_captured; ++number) {
     const Frame* known = stream.frames.find(number);
     if (known != nullptr && known->is_done) continue;
@@ -230,15 +235,20 @@ ShowTime OutputSender::work_on(ShowTime now, const FrameJob& job, Stream& stream
   if (!lacking.now.empty() || (!frame.result() && lacking.later == ShowTime::max())) {
     job.gather(stream.recipe.recipe(), kit_, shared_, layers_);
     layers_.settings = stream.settings.of(job.cut.settings_of(job.flow, show), job.flow);
+    const bool waits = !lacks_only_dead_sounds(stream);
     // It may have been cut away from because it is dead, so the new sound does not wait to the last for it.
-    if (layers_.lacks_outgoing && now < job.timeline.overdue()) return job.timeline.overdue();
+    if (waits && layers_.lacks_outgoing && now < job.timeline.overdue()) return job.timeline.overdue();
     // A shuffle's other channels must not be lost by waiting to the very last for a dead sound.
     if (const ShowTime enough = job.timeline.due() - FrameTimeline::kRouterHandling;
-        layers_.lacks_channels && now < enough)
+        waits && layers_.lacks_channels && now < enough)
       return enough;
     if (!layers_.missing && !lacking.now.empty()) {
       const GrainPtr picture = join_and_send(now, job, {lacking.now.data(), lacking.now.size()}, stream);
       for (const Route* route : lacking.now) frame.copies.push_back({receiver_of(*route), picture});
+      const std::vector<Id>& absent = layers_.absent_sounds;
+      std::erase_if(stream.absent_since,
+                    [&](const auto& each) { return std::ranges::count(absent, each.first) == 0; });
+      for (const Id sound : absent) stream.absent_since.try_emplace(sound, job.frame);
     }
   }
   if (lacking.later != ShowTime::max()) return lacking.later;
@@ -255,6 +265,16 @@ ShowTime OutputSender::work_on(ShowTime now, const FrameJob& job, Stream& stream
   if (outcome.how == SendResult::kSpared) stream.witness.on_spared(job.frame);
   shared_.aired.post(detailed(outcome, job.frame, job.cut, layers_.grains));
   return ShowTime::max();
+}
+
+bool OutputSender::lacks_only_dead_sounds(const Stream& stream) const {
+  constexpr Duration kStopped = 250ms;
+  if (layers_.absent_sounds.empty()) return false;
+  const FrameNumber lately = stream.oldest - kit_.rate.frames_in(kStopped);
+  return std::ranges::all_of(layers_.absent_sounds, [&](Id sound) {
+    const FrameNumber* since = lookup(stream.absent_since, sound);
+    return since != nullptr && *since <= lately;
+  });
 }
 
 OutputSender::Lacking OutputSender::find_lacking(ShowTime now, const FrameJob& job, Frame& frame) const {

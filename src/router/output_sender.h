@@ -59,7 +59,8 @@ class OutputSender {
     PacketSettingsCache settings;
     bool has_twins = false;  ///< Among its receivers.
     TwinWitness witness;
-    FrameNumber vouched = 0;  ///< The last frame of which the witness was asked.
+    FrameNumber vouched = 0;                 ///< The last frame of which the witness was asked.
+    std::map<Id, FrameNumber> absent_since;  ///< Each sound that its shuffle has been going without.
   };
   /// What calls for a look at a stream. These lie apart from the streams, since all of them are read often.
   struct Trigger {
@@ -87,6 +88,8 @@ class OutputSender {
   /// Returns when to look at this frame again, or ShowTime::max() once it is done with. What it finds of the
   /// frame is left in `layers_`.
   ShowTime work_on(ShowTime now, const FrameJob& job, Stream& stream, Frame& frame);
+  /// Whether the frame lacks only sounds that have stopped, for which it must not spend its slack.
+  bool lacks_only_dead_sounds(const Stream& stream) const;
   Lacking find_lacking(ShowTime now, const FrameJob& job, Frame& frame) const;
   GrainPtr join_and_send(ShowTime now, const FrameJob& job, std::span<const Route* const> routes,
                          Stream& stream);

@@ -8,23 +8,26 @@ Recipe recipe_of(const Show& show, Id flow, const Cut& cut, const Cut& before) {
   const OutputFlow& config = show.output_flows.at(flow);
   const Output& output = show.outputs.at(config.output);
   if (config.essence == Essence::kData)
-    return {config.essence, {data_on(cut.settings_of(flow, show), cut.cameras)}};
+    return {config.essence, {cut.precedes(flow) ? Id{} : data_on(cut.settings_of(flow, show), cut.cameras)}};
   if (config.essence != Essence::kSound) {
     const auto cameras = cameras_in(output, cut.cameras);
     return {config.essence, {cameras.begin(), cameras.end()}};
   }
-  const auto sound_of = [&](const Cut& of) {
+  const auto sound_of = [&](const Cut& of) -> LevelSound {
+    if (of.precedes(flow) && sound_entry(output, of.cameras, config.level, kFollow) == kFollow) return {};
     const Show& settings = of.settings_of(flow, show);
     const Output& then = settings.outputs.at(config.output);
-    const Id sound = sound_on(settings, then, of.cameras, config.level);
+    LevelSound sound = level_sound(settings, then, of.cameras, config.level, of.under);
     // With no sound to follow, a level's `channels` may still name others.
-    return std::pair(sound != Id{} ? sound : then.sound[config.level].shuffle,
-                     picks_on(settings, then, of.cameras, config.level));
+    if (sound.source == Id{}) sound.source = then.sound[config.level].shuffle;
+    return sound;
   };
-  auto now = sound_of(cut);
-  auto outgoing = sound_of(before);
+  LevelSound now = sound_of(cut);
+  LevelSound outgoing = sound_of(before);
   if (outgoing == now || !output.sound[config.level].format.is_pcm()) outgoing = {};
-  return {config.essence, {now.first}, outgoing.first, std::move(now.second), std::move(outgoing.second)};
+  return {
+      config.essence,        {now.source}, outgoing.source, std::move(now.picks), std::move(outgoing.picks),
+      now.own.value_or(Id{})};
 }
 
 void RecipeCache::follow(const Show& show, Id flow, const Cut& cut, const Cut& before) {

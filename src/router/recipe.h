@@ -13,6 +13,7 @@ struct Recipe {
   Id outgoing{};
   /// Where the one flow, or `outgoing`, stands for a shuffle: its channels.
   std::vector<ChannelPick> picks, outgoing_picks;
+  Id own{};  ///< As in LevelSound.
 };
 
 /// `show` is the newest, and `before` was in force one frame earlier.

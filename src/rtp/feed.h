@@ -16,6 +16,7 @@ struct Picture {
   const Pieces& pieces;   ///< Those of video hold their bytes.
   SequenceRange packets;  ///< They tell a decoder of H.264 whether it has missed anything.
   std::uint32_t timestamp = 0;
+  bool is_again = false;  ///< It is the second frame of a picture that comes at half the rate.
 
   /// For video this makes a copy.
   Bytes bytes() const { return pieces.joined(); }
@@ -68,6 +69,8 @@ class Feed {
   /// When it will have waited long enough for a packet, and `give_up` is to be called.
   virtual MonoTime due() const { return kNever; }
   virtual void give_up() {}
+  /// As SenderLock::rename_holder.
+  void rename(const Address& address) { sender_.address = address; }
 
   Numberer numberer;
   Findings findings;
@@ -84,7 +87,7 @@ class Feed {
   void drop(std::string_view cause, int frames = 1) { owner_.drop(sender_, cause, frames); }
 
   Owner& owner_;
-  const Sender sender_;
+  Sender sender_;
   const Rate rate_;
 
  private:

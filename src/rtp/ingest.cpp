@@ -9,6 +9,7 @@
 #include "plan/budget.h"
 #include "rtp/data_feed.h"
 #include "rtp/holders.h"
+#include "rtp/port_probe.h"
 #include "rtp/read_pace.h"
 #include "rtp/sockets.h"
 
@@ -41,6 +42,7 @@ class Reader final : public ServiceLoop {
   struct Leg {
     std::optional<UdpSocket> socket;
     std::string error;
+    PortProbe probe;
     std::uint32_t kernel_drops = 0;
     unsigned joined_on = 0;  ///< As `routed_join` gave it when the socket was opened.
   };
@@ -124,6 +126,7 @@ class Reader final : public ServiceLoop {
           stream.legs.at(leg).socket.reset();
       }
       stream.input->change(camera, setting);
+      stream.input->check_ports_with(port_check(key, stream));
       if (key.second != Use::kProxy) stream.input->set_delay(shortest_delay());
       stream.input->set_room(room_);
       if (key.second == Use::kData) stream.pairing->goes_with(key.first, picture_lead(key.first));
@@ -134,6 +137,18 @@ class Reader final : public ServiceLoop {
         if (!stream.legs.at(leg).socket) open(stream, leg);
       }
     }
+  }
+
+  /// None for data, since a cue cannot wait for the answer, nor for what the gateway's own sidecar sends.
+  Input::PortCheck port_check(Key key, Stream& stream) const {
+    const Camera* const camera =
+        lookup(show().cameras, key.second == Use::kSound ? show().sounds.at(key.first).camera : key.first);
+    const auto* const source = camera != nullptr ? std::get_if<RtpSource>(&camera->source) : nullptr;
+    if (key.second == Use::kData || (source != nullptr && source->srt)) return {};
+    return [this, &stream](std::size_t leg, const Address& port) {
+      return stream.legs.at(leg).probe.is_closed(clock().now(), port,
+                                                 stream.input->setting().on_leg(leg).interface);
+    };
   }
 
   void open(Stream& stream, std::size_t index) {

@@ -33,17 +33,12 @@ Input::Input(std::string camera, Use use, RtpInput setting, Rate rate, Sink sink
 void Input::change(std::string camera, RtpInput setting) {
   camera_ = std::move(camera);
   const RtpInput old = std::exchange(setting_, std::move(setting));
-  // The holder may go by its address on the second leg.
-  const bool has_new_legs = old.listen != setting_.listen || old.second_leg != setting_.second_leg;
-  if (old.listen != setting_.listen || (has_new_legs && old.second_leg)) lock_ = SenderLock(rate_.period());
-  if (has_new_legs || old.sender != setting_.sender || old.connected_at != setting_.connected_at)
+  const bool has_new_legs =
+      old.listen != setting_.listen || old.second_leg != setting_.second_leg || old.sender != setting_.sender;
+  if (old.listen != setting_.listen || old.sender != setting_.sender ||
+      old.connected_at != setting_.connected_at)
     expected_.clear();
-  if (has_new_legs || old.sender != setting_.sender) {
-    lock_.name(setting_.sender);
-    merger_.reset();
-    aligner_.reset();
-    if (setting_.second_leg) merger_.emplace(setting_.sender, setting_.second_leg->sender, is_video());
-  }
+  if (has_new_legs) change_legs(old);
   if (setting_.connected_at != old.connected_at) lock_.reopen();
   const bool reads_anew = old.format != setting_.format || old.timing != setting_.timing ||
                           old.is_half_rate != setting_.is_half_rate ||
@@ -51,6 +46,58 @@ void Input::change(std::string camera, RtpInput setting) {
                           old.media_clock_offset != setting_.media_clock_offset;
   std::erase_if(feeds_, [&](const auto& entry) { return reads_anew || !lock_.remembers(entry.first); });
   for (auto& [sender, feed] : feeds_) feed->numberer.set_offset(setting_.offset);
+}
+
+const LegTrust* Input::holders_trust() const {
+  return lock_.holder() ? lookup(trusts_, *lock_.holder()) : nullptr;
+}
+
+LegAddresses Input::holders_addresses() const {
+  if (const LegTrust* const trust = holders_trust()) return trust->addresses();
+  return lock_.holder() ? LegAddresses{lock_.holder()->address} : LegAddresses{};
+}
+
+void Input::open_to_all() {
+  lock_ = SenderLock(rate_.period());
+  lock_.name(setting_.sender);
+  aligner_.reset();
+  first_claimed_at_.reset();
+}
+
+/// A leg is known by its `listen`, since a second one that is left alone takes the first's place.
+void Input::change_legs(const RtpInput& old) {
+  const LegAddresses before = holders_addresses();
+  const std::size_t was_own = holders_trust() != nullptr ? holders_trust()->own_leg() : 0;
+  LegAddresses kept;
+  std::optional<std::size_t> own;
+  bool is_still_named = true;
+  for (const std::size_t was : {1 - was_own, was_own}) {
+    for (std::size_t leg = 0; before.at(was) && leg < setting_.legs(); ++leg) {
+      if (old.on_leg(was).listen != setting_.on_leg(leg).listen ||
+          (leg != was && was < setting_.legs() && old.on_leg(was).listen == setting_.on_leg(was).listen))
+        continue;
+      is_still_named = is_still_named && is_named(setting_.on_leg(leg).sender, *before.at(was));
+      kept.at(leg) = before.at(was);
+      own = leg;
+    }
+  }
+  merger_.reset();
+  aligner_.reset();
+  trusts_.clear();
+  if (setting_.second_leg) merger_.emplace(setting_.sender, setting_.second_leg->sender, is_video());
+  if (!own || !is_still_named) return open_to_all();
+
+  if (kept[0] && kept[1]) merger_.value().pair(*kept[0], *kept[1]);
+  const Sender was = lock_.holder().value();
+  const Address& from = kept.at(*own).value();
+  const Sender holder{merger_ ? merger_->name_of(*own, from) : from, was.ssrc};
+  lock_.rename_holder(holder.address);
+  lock_.name(setting_.sender);
+  if (merger_) trust_of(holder, *own).know(kept);
+  if (auto feed = feeds_.extract(was)) {
+    feed.mapped()->rename(holder.address);
+    feeds_[holder] = std::move(feed.mapped());
+  }
 }
 
 void Input::receive(MonoTime now, const Timebase& timebase, const Address& from, Bytes datagram,
@@ -121,12 +168,14 @@ MonoTime Input::due(const Sender& sender, const Feed& feed) const {
 
 MonoTime Input::due() const {
   MonoTime next = aligner_ ? aligner_->due() : kNever;
+  for (const auto& [sender, trust] : trusts_) next = std::min(next, trust.due());
   for (const auto& [sender, feed] : feeds_) next = std::min(next, due(sender, *feed));
   return next;
 }
 
 MonoTime Input::poll(MonoTime now) {
   now_ = now;
+  for (auto& [sender, trust] : trusts_) trust.poll(now);
   if (aligner_) aligner_->poll(now);
   for (auto& [sender, feed] : feeds_) {
     if (due(sender, *feed) <= now) feed->give_up();
@@ -149,24 +198,41 @@ void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
     std::erase_if(feeds_, [&](const auto& entry) { return !lock_.remembers(entry.first); });
   }
   const Sender sender{merger.name_of(leg, from), packet.ssrc};
-  const bool is_first_copy = merger.is_first_copy(sender.address, packet);
+  const Likeness likeness = merger.compare(now_, leg, sender.address, packet);
+  if (LegTrust& trust = trust_of(sender, leg); !trust.add(now_, leg, from, packet, likeness))
+    ++counters_.dropped_packets[trust.has_stray(MonoTime::min()) ? "other_sender" : "spare"];
+}
+
+LegTrust& Input::trust_of(const Sender& sender, std::size_t leg) {
+  if (LegTrust* const known = lookup(trusts_, sender)) return *known;
+  std::erase_if(trusts_, [&](const auto& entry) { return !lock_.remembers(entry.first); });
+  const auto sink = [this, sender](MonoTime arrival, std::size_t on, const Packet& packet) {
+    align(arrival, on, sender, packet);
+  };
+  return trusts_.try_emplace(sender, leg, own_period(), is_video(), sink).first->second;
+}
+
+void Input::align(MonoTime arrival, std::size_t leg, const Sender& sender, const Packet& packet) {
+  const bool is_first_copy = merger_.value().is_first_copy(sender.address, packet);
   if (!is_first_copy) ++counters_.dropped_packets["spare"];
-  if (sender == holder) {
+  if (sender == lock_.holder()) {
     leg_heard_at_.at(leg) = now_;
     if (std::exchange(aligned_, sender) != sender || !aligner_) {
-      aligned_from_ = {};
-      aligner_.emplace(rate_.period(), clock_rate_of(setting_.format),
-                       [this](MonoTime arrival, const Packet& next) {
+      aligner_.emplace(own_period(), clock_rate_of(setting_.format),
+                       [this](MonoTime came, const Packet& next) {
                          // After a stop, what fills a hole may be older than what waited behind it.
-                         now_ = std::max(now_, arrival);
-                         held_for_ = now_ - arrival;
+                         now_ = std::max(now_, came);
+                         held_for_ = now_ - came;
                          take(aligned_, next);
                          held_for_ = {};
                        });
     }
-    aligned_from_.at(leg) = from;
-    aligner_->add(now_, leg, packet, is_first_copy);
+    aligner_->add(arrival, leg, packet, is_first_copy);
   } else if (is_first_copy) {
+    // The named port has been heard beside a holder that only the other leg vouches for.
+    if (lock_.standing(sender) == Standing::kBarred &&
+        merger_->may_be_unnamed(lock_.holder().value().address) && !merger_->may_be_unnamed(sender.address))
+      open_to_all();
     take(sender, packet);
   }
 }
@@ -223,8 +289,8 @@ std::set<Address> Input::holder() const {
   const std::optional<Sender>& holder = lock_.holder();
   if (!holder) return {};
   std::set<Address> addresses{holder->address};
-  for (const auto& from : aligned_from_) {
-    if (from && aligner_ && aligned_ == holder) addresses.insert(*from);
+  for (const auto& from : holders_addresses()) {
+    if (from) addresses.insert(*from);
   }
   return addresses;
 }
@@ -238,7 +304,10 @@ std::optional<Duration> Input::wait_for_expected(const Address& name) const {
       const Address expected = merger_ ? merger_->name_of(leg, from) : from;
       if (name == expected) return 0s;
       // Another port on its machine may well be the same encoder, which has restarted too.
-      if (name.ip == expected.ip) wait = SenderLock::kStopped;
+      if (name.ip != expected.ip || wait == SenderLock::kStopped) continue;
+      const bool may_have_paused =
+          is_port_closed_ && now_ >= *first_claimed_at_ + SenderLock::kStopped && !is_port_closed_(leg, from);
+      wait = may_have_paused ? SenderLock::kLongestPause : SenderLock::kStopped;
     }
   }
   // Data may come too seldom to wait for.
@@ -248,10 +317,23 @@ std::optional<Duration> Input::wait_for_expected(const Address& name) const {
 bool Input::claim(const Sender& sender) {
   first_claimed_at_ = first_claimed_at_.value_or(now_);
   const auto wait = wait_for_expected(sender.address);
-  if (!wait) kept_out_ = {sender, now_};
+  if (!wait || wait == SenderLock::kLongestPause) kept_out_ = {sender, now_};
   if (!wait || (*wait > 0s && now_ < *first_claimed_at_ + *wait)) return false;
+  // Another port that is heard on the leg which names one may be this sender's.
+  if (merger_ && !is_held_by(sender) && merger_->may_be_unnamed(sender.address) &&
+      (now_ < stranger_at_ + kAlarmHold ||
+       (use_ != Use::kData && now_ < *first_claimed_at_ + SenderLock::kStopped)))
+    return false;
   expected_.clear();
-  return lock_.deliver(now_, sender);
+  if (!is_port_closed_) return lock_.deliver(now_, sender);
+  return lock_.deliver(now_, sender, [&] {
+    const LegAddresses ports = holders_addresses();
+    for (std::size_t leg = 0; leg < ports.size(); ++leg) {
+      if (ports.at(leg) && is_port_closed_(leg, *ports.at(leg))) return true;
+    }
+    kept_out_ = {sender, now_};
+    return false;
+  });
 }
 
 void Input::drop(const Sender& sender, std::string_view cause, int frames) {
@@ -276,7 +358,7 @@ void Input::air(const Picture& picture) {
   last_frame_ = picture.frame;
   last_timestamp_ = picture.timestamp;
   last_bytes_ = picture.pieces.size();
-  latency_ = timebase_.show(now_) - rate_.capture(last_frame_);
+  if (!picture.is_again) latency_ = timebase_.show(now_) - rate_.capture(last_frame_);
   too_old_since_ = latency_ > delay_ ? std::optional(too_old_since_.value_or(now_)) : std::nullopt;
   sink_(picture);
 }
@@ -334,10 +416,18 @@ Input::Alarms Input::alarms(MonoTime now) const {
   } else {
     alarms.emplace_back("rtp_no_signal", describe_silence(now));
   }
-  if (const auto rival = lock_.rival(now - kAlarmHold))
-    alarms.emplace_back("rtp_two_senders", describe_rival(*rival, feed != nullptr));
-  if (kept_out_ && !expected_.empty() && now < kept_out_->second + kAlarmHold)
+  const auto rival = lock_.rival(now - kAlarmHold);
+  if (rival) alarms.emplace_back("rtp_two_senders", describe_rival(*rival, feed != nullptr));
+  if (kept_out_ && (lock_.holder() ? !is_held_by(kept_out_->first) && !rival : !expected_.empty()) &&
+      now < kept_out_->second + kAlarmHold)
     alarms.emplace_back("rtp_two_senders", describe_rival(kept_out_->first, false));
+  if (const LegTrust* const trust = holders_trust(); trust != nullptr && trust->has_stray(now - kAlarmHold)) {
+    alarms.emplace_back(
+        "rtp_two_senders",
+        fmt::format(
+            "has different streams on its two legs, so the one to {} is ignored: check what is sent there",
+            setting_.on_leg(1 - trust->own_leg()).listen.to_string()));
+  }
   const bool is_on_air = feed != nullptr && lock_.holder() && now < feed->heard_at + kAlarmHold / 2;
   for (std::size_t leg = 0; merger_ && is_on_air && leg < leg_heard_at_.size(); ++leg) {
     if (now < leg_heard_at_.at(leg) + kAlarmHold) continue;

@@ -8,7 +8,7 @@
 #include "node/status.h"
 #include "rtp/feed.h"
 #include "rtp/leg_aligner.h"
-#include "rtp/leg_merger.h"
+#include "rtp/leg_trust.h"
 #include "wire/port.h"
 
 namespace framelock::rtp {
@@ -19,6 +19,8 @@ class Input final : Feed::Owner {
   using Sink = std::function<void(const Picture&)>;
   /// Stands in for Intake::begin_slices.
   using Slicer = std::function<SliceSink(FrameNumber frame, Duration latency, std::size_t bytes)>;
+  /// Stands in for PortProbe::is_closed.
+  using PortCheck = std::function<bool(std::size_t leg, const Address& port)>;
 
   /// `camera` is the name in its alarms and metrics, which for sound and data is their own.
   /// Without a `pairing`, it is the only input of a gateway with no twin.
@@ -38,9 +40,12 @@ class Input final : Feed::Owner {
   MonoTime poll(MonoTime now);
   /// Tells an input of data where its camera's frames begin. Until then they are on the show's grid.
   void note_picture(std::uint32_t timestamp) { picture_timestamp_ = timestamp; }
-  /// The camera keeps its sender, unless the setting names another or has a new address.
+  /// The camera keeps its sender, unless the setting names another, or keeps no leg on which it has been
+  /// heard.
   void change(std::string camera, RtpInput setting);
   void offer_slices_to(Slicer slicer) { slicer_ = std::move(slicer); }
+  /// Without one, a sender that has stopped is taken to have closed its port.
+  void check_ports_with(PortCheck check) { is_port_closed_ = std::move(check); }
   /// As in PayloadStore. Call it before the first packet.
   void keep_packets_in(std::shared_ptr<SymbolPool> pool) { pool_ = std::move(pool); }
   /// That sender held it when the gateway last ran, so any other waits a while for it. After a mere restart,
@@ -90,6 +95,16 @@ class Input final : Feed::Owner {
   /// Takes the holder's packets off the front of a batch, if they need no more than its feed.
   void take_holders_run(Batch& batch);
   void merge(std::size_t leg, const Address& from, const Packet& packet);
+  void align(MonoTime arrival, std::size_t leg, const Sender& sender, const Packet& packet);
+  /// One that is new has `leg` for its own.
+  LegTrust& trust_of(const Sender& sender, std::size_t leg);
+  void change_legs(const RtpInput& old);
+  /// Null unless there is a holder, and two legs.
+  const LegTrust* holders_trust() const;
+  LegAddresses holders_addresses() const;
+  void open_to_all();
+  /// From one of its frames to the next.
+  Duration own_period() const { return rate_.period() * (setting_.is_half_rate ? 2 : 1); }
   /// Empty if that sender is barred.
   std::optional<Duration> wait_for_expected(const Address& name) const;
   void take(const Sender& sender, const Packet& packet);
@@ -112,16 +127,17 @@ class Input final : Feed::Owner {
   Sink sink_;
   std::shared_ptr<Pairing> pairing_;
   Slicer slicer_;
+  PortCheck is_port_closed_;
   std::shared_ptr<SymbolPool> pool_;
   SenderLock lock_;
   std::set<Address> expected_;
   bool follows_restart_ = false;
-  std::optional<std::pair<Sender, MonoTime>> kept_out_;  ///< The last that `expected_` barred, and when.
+  std::optional<std::pair<Sender, MonoTime>> kept_out_;  ///< The last that gave way to a silent one.
   std::optional<MonoTime> first_claimed_at_;
   std::optional<LegMerger> merger_;
+  std::map<Sender, LegTrust> trusts_;
   std::optional<LegAligner> aligner_;  ///< Of the packets of `aligned_`, which is or was the holder.
   Sender aligned_;
-  std::array<std::optional<Address>, 2> aligned_from_;                      ///< By leg.
   std::array<MonoTime, 2> leg_heard_at_{MonoTime::min(), MonoTime::min()};  ///< From the holder.
   std::map<Sender, std::unique_ptr<Feed>> feeds_;  ///< Of those that hold the input, or may come to.
   Sender first_heard_;  ///< Until there is a holder, any other counts as a second sender.

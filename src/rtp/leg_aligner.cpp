@@ -7,6 +7,7 @@ namespace framelock::rtp {
 void LegAligner::add(MonoTime now, std::size_t leg, const Packet& packet, bool is_first_copy) {
   constexpr int kMostMisorder = 100;  // RFC 3550, appendix A.1.
   latest_.at(leg) = packet;
+  lag_.add(now, leg, packet, is_first_copy);
   if (!is_first_copy) return;
   // The other leg may be far behind, but the one on air goes back so far only if the encoder has restarted.
   if (!next_ || (leg == running_on_ && ahead(packet.sequence) < -kMostMisorder)) {
@@ -18,7 +19,7 @@ void LegAligner::add(MonoTime now, std::size_t leg, const Packet& packet, bool i
     filled_at_ = now;
     hand_on(now, leg, packet);
   } else if (hole < 0 || !held_.try_emplace(*next_ + hole, Held{now, leg, StoredPacket(packet)}).second) {
-    sink_(now, packet);
+    sink_(now - lag_.of(leg), packet);
   }
   while (!held_.empty() && (held_.begin()->first == next_ || held_.size() >= kMaxHeld)) hand_on_first();
 }
@@ -50,7 +51,7 @@ bool LegAligner::may_be_filled(const Held& after) const {
 void LegAligner::hand_on(MonoTime arrival, std::size_t leg, const Packet& packet) {
   next_ = next_.value() + ahead(packet.sequence) + 1;
   running_on_ = leg;
-  sink_(arrival, packet);
+  sink_(arrival - lag_.of(leg), packet);
 }
 
 }  // namespace framelock::rtp

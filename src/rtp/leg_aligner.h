@@ -4,8 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "rtp/packet.h"
-#include "time/time.h"
+#include "rtp/leg_lag.h"
 
 namespace framelock::rtp {
 
@@ -17,6 +16,7 @@ class LegAligner {
   static constexpr Duration kPatience = 50ms;
   static constexpr std::size_t kMaxHeld = 1 << 14;
 
+  /// `arrival` is when the early leg brought the packet, or would have.
   using Sink = std::function<void(MonoTime arrival, const Packet&)>;
 
   LegAligner(Duration period, std::int64_t clock_rate, Sink sink)
@@ -47,6 +47,7 @@ class LegAligner {
   Duration period_;
   std::int64_t clock_rate_;
   Sink sink_;
+  LegLag lag_{kPatience};
   std::optional<std::int64_t> next_;  ///< The sequence number that is awaited, unwrapped.
   std::map<std::int64_t, Held> held_;
   std::array<std::optional<Header>, 2> latest_;  ///< By leg.

@@ -2,20 +2,33 @@
 // goes by one of them here, so that the packets of both legs make its frames.
 //
 // Two senders are one encoder if the show file names them, or once a packet has come from both, byte for
-// byte. An SSRC proves nothing, and a wrong match would put part of another camera's picture on air.
+// byte. An SSRC proves nothing, and a wrong match would put part of another camera's picture on air. Even an
+// encoder's legs are merged only as far as LegTrust allows.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
 #include <optional>
 #include <vector>
 
 #include "rtp/packet.h"
+#include "time/time.h"
 #include "wire/address.h"
 
 namespace framelock::rtp {
 
+/// Of a packet, to the one with its header that the other leg has brought.
+enum class Likeness : std::uint8_t { kNone, kSame, kDifferent };
+
+/// By leg.
+using LegAddresses = std::array<std::optional<Address>, 2>;
+
+/// Whether no other source is likely to send that payload.
+bool is_telling(Bytes payload, bool is_picture);
+
 class LegMerger {
  public:
+  /// A packet that comes again after longer is no copy, but from an encoder that has begun its count again.
+  static constexpr Duration kLongestSkew = 2s;
+
   /// Takes each leg's `sender`.
   LegMerger(const std::optional<Address>& first, const std::optional<Address>& second, bool is_picture);
 
@@ -25,18 +38,20 @@ class LegMerger {
                                const std::optional<Address>& holder);
   /// The address by which a sender on that leg goes.
   Address name_of(std::size_t leg, const Address& from) const;
-  /// False if this packet has come before from the sender of that name.
+  /// These are known to be one encoder.
+  void pair(const Address& first, const Address& second) { match_ = {{first, second}, name_of(0, first)}; }
+  /// Whether a leg's `sender` has a port, and this sender has only been heard on the other leg.
+  bool may_be_unnamed(const Address& name) const;
+  /// For each packet from the sender of that name.
+  Likeness compare(MonoTime now, std::size_t leg, const Address& name, const Packet& packet);
+  /// For each that is then used. False if a copy of it has been.
   bool is_first_copy(const Address& name, const Packet& packet);
 
  private:
   /// Besides those with the marker bit, one packet in this many is compared.
   static constexpr int kSampleStep = 16;
-  /// A shorter payload may be little more than the end that all pictures have. It is proof enough of which
-  /// ports go together, if the show file names the machines.
-  static constexpr std::size_t kLeastSampleBytes = 256;
-  /// Sound and data have no such end, but silence and empty data are much the same from any sender.
-  static constexpr int kLeastNonZeroBytes = 8;
-  static constexpr std::size_t kSamples = 256;
+  static constexpr std::size_t kSamples = 2048;
+  static constexpr Duration kTick = 125ms;
 
   struct Sample {
     std::size_t leg = 0;
@@ -48,13 +63,20 @@ class LegMerger {
     Address name;
   };
 
-  bool is_proof(Bytes payload) const;
+  /// The last packet with one sequence number.
+  struct Seen {
+    std::uint32_t header = 0;  ///< A hash of that and its sender.
+    std::uint16_t payload = 0;
+    std::uint16_t tick : 13 = 0;  ///< When it first came, in kTick.
+    std::uint16_t legs : 2 = 0;   ///< One bit for each that has brought it.
+    std::uint16_t is_used : 1 = 0;
+  };
 
-  bool are_named_;
+  LegAddresses named_;
   bool is_picture_;
-  boost::circular_buffer<Sample> samples_{kSamples};
+  std::vector<Sample> samples_;  ///< By hash, so that some last for long at any rate of packets.
   std::optional<Match> match_;
-  std::vector<std::uint32_t> seen_;  ///< By sequence number: a hash of the last packet's sender and header.
+  std::vector<Seen> seen_;
 };
 
 }  // namespace framelock::rtp

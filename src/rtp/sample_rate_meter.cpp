@@ -59,12 +59,14 @@ void SampleRateMeter::add(ShowTime now, ShowTime arrival, std::uint32_t timestam
 }
 
 void SampleRateMeter::add_to_slice(ShowTime now, const Quickest& packet) {
+  // A source that has slowed down never comes back to its old time. A queue does, when it empties.
+  if (changed_to_.value_or(kSampleRate) < kSampleRate && on_time_ &&
+      gain_at(kSampleRate, *on_time_, packet) >= -to_seconds(kMostStray)) {
+    changed_to_.reset();
+    slices_.clear();
+  }
   if (slices_.empty() || std::chrono::abs(now - slices_.back().began) >= kSlice) {
-    if (is_locked_) changed_to_.reset();
-    for (std::size_t rate = 0; slices_.full() && rate < kUsualRates.size(); ++rate) {
-      if (keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
-    }
-    if (changed_to_ == kSampleRate) changed_to_.reset();
+    if (slices_.full()) judge_slices();
     Slice slice{now, {}};
     slice.quickest.fill(packet);
     slices_.push_back(slice);
@@ -75,8 +77,32 @@ void SampleRateMeter::add_to_slice(ShowTime now, const Quickest& packet) {
   }
 }
 
+void SampleRateMeter::judge_slices() {
+  static_assert(kUsualRates.at(kRightRate) == kSampleRate);
+  // Jitter can look like a change for a moment. A locked source's timestamps speak against that, so its
+  // change stands only for as long as it is seen.
+  if (is_locked_ || keeps_to(kRightRate)) changed_to_.reset();
+  // The slices on either side of one step may lie on another rate's line, but those after it keep time.
+  const bool is_explained = keeps_to(kRightRate, 2) || (is_locked_ && may_be_queued());
+  for (std::size_t rate = 0; !is_explained && rate < kUsualRates.size(); ++rate) {
+    if (keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
+  }
+  is_catching_up_ = changed_to_ > kSampleRate && on_time_ && lead() <= to_seconds(kLongestQueue);
+}
+
+double SampleRateMeter::lead() const {
+  double most = std::numeric_limits<double>::lowest();
+  for (std::size_t at = std::max<std::size_t>(slices_.size(), 2) - 2; at < slices_.size(); ++at)
+    most = std::max(most, gain_at(kSampleRate, on_time_.value(), slices_[at].quickest.at(kRightRate)));
+  return most;
+}
+
+bool SampleRateMeter::may_be_queued() const {
+  return is_right_ == true && std::abs(lead()) <= to_seconds(kLongestQueue);
+}
+
 /// The slices are taken in pairs, so that each has several bursts to choose from.
-bool SampleRateMeter::keeps_to(std::size_t usual_rate) const {
+bool SampleRateMeter::keeps_to(std::size_t usual_rate, std::size_t pairs) const {
   const auto gain = [&](std::size_t slice) {
     return gain_at(kUsualRates.at(usual_rate), slices_.front().quickest.at(usual_rate),
                    slices_[slice].quickest.at(usual_rate));
@@ -84,7 +110,7 @@ bool SampleRateMeter::keeps_to(std::size_t usual_rate) const {
   std::array<double, kSlices / 2> gains{};
   for (std::size_t pair = 0; pair < gains.size(); ++pair)
     gains.at(pair) = std::max(gain(2 * pair), gain(2 * pair + 1));
-  const auto [least, most] = std::ranges::minmax(gains);
+  const auto [least, most] = std::ranges::minmax(std::span(gains).last(pairs));
   return most - least <= to_seconds(kMostStray);
 }
 
@@ -129,7 +155,8 @@ void SampleRateMeter::judge() {
     ++length;
   }
   other_rate_.reset();
-  if (length == needed) other_rate_ = nearest_usual_rate(kSampleRate + run.gain / run.seconds);
+  if (length == needed && !may_be_queued())
+    other_rate_ = nearest_usual_rate(kSampleRate + run.gain / run.seconds);
 
   // Uneven bursts can put every single step out. Their error does not add up, and that of another rate does.
   steps_in_doubt_ = std::min(steps_in_doubt_ + 1, steps_.size());
@@ -138,6 +165,7 @@ void SampleRateMeter::judge() {
     is_right_ = false;
   } else if (length == 0 || std::abs(mean_gain) <= kMostGain) {
     is_right_ = true;
+    on_time_ = quickest_;
     steps_in_doubt_ = 0;
     changed_to_.reset();
   }

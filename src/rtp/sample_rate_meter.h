@@ -12,10 +12,14 @@ namespace framelock::rtp {
 /// Queues and bursts only ever delay a packet, so it compares the quickest of each quarter of a second. That
 /// takes seconds to tell another rate from a sender that is short of CPU. But such a sender does not keep
 /// exactly to one of the usual rates, so a change to one of those is known within 350 ms.
+///
+/// A queue that grows or empties also looks like another rate. So a source that has kept time is believed
+/// for as long as it is within kLongestQueue of that time, unless it runs free and keeps to a usual rate.
 class SampleRateMeter {
  public:
-  /// Jitter can look like a change of rate for a moment. A locked source's timestamps speak against that, so
-  /// its change stands only for as long as it is seen.
+  /// ST 2022-7's class B, and a burst.
+  static constexpr Duration kLongestQueue = 60ms;
+
   explicit SampleRateMeter(bool is_locked) : is_locked_(is_locked) {}
 
   /// Packets are taken `now`, in order, though their arrivals may not be.
@@ -25,6 +29,8 @@ class SampleRateMeter {
   std::optional<bool> is_right() const { return changed_to_ ? false : is_right_; }
   /// Samples a second, if that is over 1% from the show's.
   std::optional<int> other_rate() const { return changed_to_ ? changed_to_ : other_rate_; }
+  /// What comes too fast has yet to catch up with its old time, so it may only be a backlog.
+  bool may_be_backlog() const { return changed_to_ && !other_rate_ && is_catching_up_; }
   /// Samples that the source gains in a second.
   double drift() const { return drift_; }
 
@@ -32,6 +38,7 @@ class SampleRateMeter {
   static constexpr std::size_t kSteps = 128;
   static constexpr std::array kUsualRates{8000,  11025, 16000, 22050, 24000,  32000,
                                           44100, 48000, 88200, 96000, 176400, 192000};
+  static constexpr std::size_t kRightRate = 7;  ///< Its place among those.
   static constexpr std::size_t kSlices = 6;
 
   struct Quickest {
@@ -59,7 +66,12 @@ class SampleRateMeter {
   Step along_the_quickest(std::size_t newest) const;
   void judge();
   void add_to_slice(ShowTime now, const Quickest& packet);
-  bool keeps_to(std::size_t usual_rate) const;
+  void judge_slices();
+  /// Over the newest so many pairs of slices.
+  bool keeps_to(std::size_t usual_rate, std::size_t pairs = kSlices / 2) const;
+  /// The seconds by which the newest slices are ahead of `on_time_`.
+  double lead() const;
+  bool may_be_queued() const;
 
   bool is_locked_;
   ShowTime began_;
@@ -72,6 +84,8 @@ class SampleRateMeter {
   double drift_ = 0;
   boost::circular_buffer<Slice> slices_{kSlices};  ///< The oldest first.
   std::optional<int> changed_to_;
+  std::optional<Quickest> on_time_;  ///< From when it was last seen to keep time.
+  bool is_catching_up_ = false;
 };
 
 }  // namespace framelock::rtp

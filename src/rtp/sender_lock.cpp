@@ -18,6 +18,12 @@ void SenderLock::name(const std::optional<Address>& sender) {
   std::erase_if(heard_, [&](const auto& entry) { return !listens_to(entry.first.address); });
 }
 
+void SenderLock::rename_holder(const Address& address) {
+  const Heard heard = heard_.extract(holder_.value()).mapped();
+  holder_->address = address;
+  heard_[*holder_] = heard;
+}
+
 void SenderLock::reopen() {
   open_for_ = kTurnsBeside;
   barred_.clear();
@@ -64,9 +70,9 @@ void SenderLock::forget_oldest(const Sender& newest) {
   }));
 }
 
-bool SenderLock::deliver(MonoTime now, const Sender& sender) {
+bool SenderLock::deliver(MonoTime now, const Sender& sender, const std::function<bool()>& is_gone) {
   if (sender != holder_) {
-    if (standing(sender) != Standing::kCandidate || !may_take_over(now, sender)) return false;
+    if (standing(sender) != Standing::kCandidate || !may_take_over(now, sender, is_gone)) return false;
     // Whoever stood in during a pause has no claim of its own.
     last_holder_ = may_have_paused(now, sender) ? std::nullopt : holder_;
     taken_over_at_ = now;
@@ -88,13 +94,17 @@ bool SenderLock::deliver(MonoTime now, const Sender& sender) {
   return true;
 }
 
-bool SenderLock::may_take_over(MonoTime now, const Sender& sender) const {
+bool SenderLock::may_take_over(MonoTime now, const Sender& sender,
+                               const std::function<bool()>& is_gone) const {
   const Heard& heard = heard_.at(sender);
   if (!holder_ || heard.carries_on) return true;
   if (may_have_paused(now, sender) && heard.turns == kTurnsBeside) return true;
   // At the holder's own port, one missed frame shows that its SSRC has changed (RFC 3550, section 8.2).
   const Duration missed = period_ * 3 / 2;
-  return now - delivered_at_ >= (sender.address == holder_->address ? missed : std::max(missed, kStopped));
+  const Duration silence = now - delivered_at_;
+  if (sender.address == holder_->address) return silence >= missed;
+  if (silence < std::max(missed, kStopped)) return false;
+  return !is_gone || open_for_ > 0 || may_have_paused(now, sender) || silence >= kLongestPause || is_gone();
 }
 
 bool SenderLock::may_have_paused(MonoTime now, const Sender& sender) const {

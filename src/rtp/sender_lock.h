@@ -4,13 +4,14 @@
 //  1. The first sender to deliver holds the input, however long it then falls silent.
 //  2. A sender that is heard beside the holder never gets it, and nor does another machine.
 //  3. Any other sender on the holder's machine is taken for the holder, restarted. It gets the input once the
-//     holder has stopped delivering.
+//     holder has stopped delivering, and its port is closed. One that may be open is given kLongestPause.
 //  4. If the old holder soon proves to have only paused, it gets the input back.
 //  5. The engineer may name a machine, or a port on it. Nobody else is then listened to.
 //  6. A control system's connection sets rule 2 aside, unless the holder then goes on delivering.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <functional>
 #include <map>
 
 #include "time/time.h"
@@ -51,6 +52,8 @@ class SenderLock {
 
   /// A holder that does not match loses the input.
   void name(const std::optional<Address>& sender);
+  /// The holder now goes by that address, since its legs have changed.
+  void rename_holder(const Address& address);
   /// The input has been connected anew, perhaps to another machine that sends to the same address.
   void reopen();
   bool listens_to(const Address& from) const { return is_named(named_, from); }
@@ -59,7 +62,8 @@ class SenderLock {
   /// For each packet that it listens to.
   Standing hear(MonoTime now, const Sender& sender, std::uint16_t sequence);
   /// For each whole frame that fits, after hearing its packets. True if the sender holds the input.
-  bool deliver(MonoTime now, const Sender& sender);
+  /// `is_gone` asks whether the holder's port is closed. Without it, that is taken for granted.
+  bool deliver(MonoTime now, const Sender& sender, const std::function<bool()>& is_gone = {});
 
   const std::optional<Sender>& holder() const { return holder_; }
   Standing standing(const Sender& sender) const;
@@ -78,7 +82,7 @@ class SenderLock {
   };
 
   void forget_oldest(const Sender& newest);
-  bool may_take_over(MonoTime now, const Sender& sender) const;
+  bool may_take_over(MonoTime now, const Sender& sender, const std::function<bool()>& is_gone) const;
   bool may_have_paused(MonoTime now, const Sender& sender) const;
 
   Duration period_;

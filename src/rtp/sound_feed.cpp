@@ -129,6 +129,7 @@ void SoundFeed::time(ShowTime now, const Block& packet) {
 }
 
 void SoundFeed::read_clock(ShowTime now, const Block& block) {
+  if (meter_.may_be_backlog()) return;
   if (const auto rate = meter_.other_rate())
     return note(Cause::kRate,
                 fmt::format("sends {} samples a second, but is set to {}", *rate, format_.to_string()));

@@ -112,7 +112,9 @@ void VideoFeed::offer_picture(const Frame& frame) {
   place(*sighting, frame);
   const Duration step =
       span_of(ticks_between(std::exchange(last_timestamp_, frame.timestamp), frame.timestamp));
-  if (!sighting->may_follow_loss) leaves_gaps_ = step > rate_.period() * 3 / 2;
+  if (!sighting->may_follow_loss)
+    leaves_gaps_ =
+        (format_.encoding == Encoding::kH264 ? std::chrono::abs(step) : step) > rate_.period() * 3 / 2;
   // A camera at the full rate has another picture for the second frame, which the twin may be sending.
   if (own_rate_ == rate_ || !leaves_gaps_) return;
   // As if it had been sent again a period later, so that twins agree on the second frame as on any other.
@@ -131,7 +133,8 @@ void VideoFeed::place(Sighting sighting, const Frame& frame) {
   const Placement placement = owner_.pairing().place(sighting);
   if (placement.slipped) owner_.count_slip();
   if (!placement.placed()) return drop_unplaced(placement.fate);
-  owner_.air({placement.frame, picture_, frame.packets, sighting.timestamp});
+  owner_.air(
+      {placement.frame, picture_, frame.packets, sighting.timestamp, sighting.timestamp != frame.timestamp});
 }
 
 /// A timestamp that has gained about a period on its arrival, and skips a frame though no packet is missing,

@@ -220,7 +220,7 @@ struct Step {
         std::vector<Id> staying = named_sources(cut->second.on_its_levels(before.cameras));
         for (std::size_t level = output.layers(); level < output.levels(); ++level) {
           if (is_held(before, level) && !is_held(cut->second, level))
-            staying.push_back(before.cameras[level]);
+            staying.push_back(held_sound(before, level));
         }
         const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
         if (cut->first < std::max(unleased, first_warm_frame(state, judged, staying)))

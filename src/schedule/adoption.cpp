@@ -81,6 +81,7 @@ void set_sound_levels(OutputState& output, std::size_t sound_levels) {
     std::erase_if(cut.kept, [&](Level level) { return level >= levels; });
     cut.cameras.resize(levels, kFollow);
     if (!cut.lost.empty()) cut.lost.resize(levels, kNotNamed);
+    if (!cut.under.empty()) cut.under.resize(levels, kNotNamed);
   }
   std::erase_if(output.previews, [&](const Previewed& preview) { return preview.level >= levels; });
   output.sound_levels = static_cast<Level>(sound_levels);

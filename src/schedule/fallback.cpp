@@ -12,6 +12,10 @@ Id lost_on(const Switch& cut, std::size_t level) {
   return level < cut.lost.size() ? cut.lost[level] : kNotNamed;
 }
 
+Id under_on(const Switch& cut, std::size_t level) {
+  return is_named(cut.under, level) && cut.under[level] != kFollow ? cut.under[level] : kNotNamed;
+}
+
 /// The layer whose fallback holds that sound level.
 std::size_t holding_layer(const Switch& cut, std::size_t level) {
   const auto first =
@@ -41,11 +45,19 @@ bool is_held(const Switch& cut, std::size_t level) {
   return lost_on(cut, level) != kNotNamed && !is_on_spare(cut, level);
 }
 
+Id held_sound(const Switch& cut, std::size_t level) {
+  return under_on(cut, level) != kNotNamed ? cut.under[level] : cut.cameras[level];
+}
+
 bool is_on_spare(const Switch& cut, std::size_t level) { return lost_on(cut, level) == kFollow; }
 
 void follow_on(const Switch& before, Switch& cut, std::size_t layers) {
+  for (std::size_t level = 0; level < cut.cameras.size(); ++level) {
+    if (is_named(cut.under, level)) cut.cameras[level] = cut.under[level];  // As the fallback named it.
+  }
   for (const Level level : cut.kept) cut.cameras[level] = before.cameras[level];
   cut.lost.clear();
+  cut.under.clear();
   if (before.lost.empty() && !cut.fallback) return;
   cut.lost.resize(cut.cameras.size(), kNotNamed);
   const auto is_kept = [&](std::size_t level) { return std::ranges::count(cut.kept, level) > 0; };
@@ -63,18 +75,27 @@ void follow_on(const Switch& before, Switch& cut, std::size_t layers) {
   const bool is_for_sound =
       cut.fallback &&
       std::cmp_equal(std::ranges::count_if(cut.kept, [&](Level level) { return level < layers; }), layers);
+  const auto put_under = [&](std::size_t level, Id sound) {
+    cut.under.resize(cut.cameras.size(), kNotNamed);
+    cut.under[level] = sound;
+    cut.cameras[level] = before.cameras[level];
+  };
   for (std::size_t level = layers; level < cut.cameras.size(); ++level) {
+    const Id under = under_on(before, level);
     if (is_kept(level) ? is_on_spare(before, level) : is_for_sound && cut.cameras[level] != kFollow) {
       cut.lost[level] = kFollow;
     } else if (!is_kept(level)) {
       // A fallback that goes back to the operator's own camera takes the sound with it.
       if (cut.fallback && first_lost == kNotNamed) cut.cameras[level] = kFollow;
       if (cut.cameras[level] != kFollow) cut.lost[level] = first_lost;
+      const bool is_broken_away = before.cameras[level] != kFollow && !is_held(before, level);
+      if (cut.fallback && (under != kNotNamed || is_broken_away)) put_under(level, cut.cameras[level]);
     } else if (is_held(before, level)) {
       const std::size_t layer = holding_layer(before, level);
       if (stands_in_for(cut, static_cast<Level>(layer)) != kNotNamed) {
         cut.lost[level] = held_by(cut, layer);
-      } else {
+        if (under != kNotNamed) put_under(level, under);
+      } else if (under == kNotNamed) {
         cut.cameras[level] = kFollow;
       }
     }

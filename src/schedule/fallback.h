@@ -10,6 +10,9 @@
 // there. That level's `lost` is the dead camera's, and it follows again once that layer is off its fallback.
 // Where an earlier layer has lost the same camera, it is the number of its own layer instead.
 //
+// A level that is on a shuffle stays on it. The sound that is named goes to Switch::under, and the shuffle's
+// bare numbers pick from that. In the fallback that lets go of it, `under` is kFollow.
+//
 // A fallback that names no layer breaks a dead sound level away to a spare. That level's `lost` is kFollow,
 // until a take names it.
 #pragma once
@@ -27,10 +30,12 @@ bool is_overruled(const Switch& cut, Level level);
 
 /// Whether a fallback holds that sound level on the sound that it had.
 bool is_held(const Switch& cut, std::size_t level);
+/// That sound, if it does.
+Id held_sound(const Switch& cut, std::size_t level);
 /// Whether a fallback has put that sound level on a spare.
 bool is_on_spare(const Switch& cut, std::size_t level);
 
-/// Sets `cut.lost`, and the levels that the cut keeps, for it to follow `before`.
+/// Sets `cut.lost`, `cut.under` and the levels that the cut keeps, for it to follow `before`.
 void follow_on(const Switch& before, Switch& cut, std::size_t layers);
 
 /// Whether the command is a fallback, and its output has had another cut since the one that it names. A

@@ -54,7 +54,8 @@ NumberedRow row_of(const ScheduleState& state, const Due& due, RowNumber number)
       .output = due.output,
       .sources = cut.cameras,
       .sound_levels = output.sound_levels,
-      .file = state.adoption.file_at(std::max(due.frame, logged != nullptr ? logged->added_from : 0))};
+      .file = state.adoption.file_at(std::max(due.frame, logged != nullptr ? logged->added_from : 0)),
+      .under = cut.under};
   if (due.is_notice) {
     row.cause = logged->notice->cause;
     row.id.sequence = static_cast<std::uint64_t>(logged->notice->unsure_from);

@@ -72,6 +72,7 @@ struct NumberedRow {
   CommandId id;             ///< A restart has only a sequence, which is the first frame that was not saved.
   bool is_off_air = false;  ///< A booking that fell due between two generations.
   std::uint64_t file = 0;   ///< The digest of the show file by which its frame is made. Zero if not known.
+  Sources under;            ///< As in Switch.
 
   /// A notice is a moment after its frame's capture, so that it follows a cut on that frame.
   ShowTime time() const;

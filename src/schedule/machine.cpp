@@ -59,6 +59,7 @@ bool is_sound(const OutputState& output) {
   const auto fits = [&](const Cuts::value_type& cut) {
     return is_frame(cut.first) && cut.second.cameras.size() == output.levels() &&
            (cut.second.lost.empty() || cut.second.lost.size() == output.levels()) &&
+           (cut.second.under.empty() || cut.second.under.size() == output.levels()) &&
            std::ranges::all_of(cut.second.kept, is_level) &&
            std::ranges::all_of(cut.second.borrowed, is_layer);
   };

@@ -55,6 +55,7 @@ struct Switch {
   // Of a booking that its client dated: `client_of`, and Order::pressed.
   std::uint64_t client = 0;
   ShowTime pressed;
+  Sources under;  ///< For each level, or empty for none: the sound that a fallback holds under its shuffle.
 
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.

@@ -24,32 +24,48 @@ Id sound_on(const Show& show, const Output& output, const Sources& sources, std:
   return config.follow == Follow::kPicture ? camera->sound : Id{};
 }
 
-std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources,
-                                  std::size_t level) {
-  if (show.shuffles.empty()) return {};
-  Id own = sound_on(show, output, sources, level);
-  const Shuffle* shuffle = lookup(show.shuffles, own);
+LevelSound level_sound(const Show& show, const Output& output, const Sources& sources, std::size_t level,
+                       const Sources& under) {
+  const Id source = sound_on(show, output, sources, level);
+  Id own = source;
+  const Shuffle* shuffle = lookup(show.shuffles, source);
   if (shuffle != nullptr) {
     const auto cameras = cameras_in(output, sources);
-    own = sound_on(show, output, {cameras.begin(), cameras.end()}, level);
+    const Id held = sound_entry(output, under, level, kNotNamed);
+    // A forced file may have taken the held one away.
+    own = can_be_held(show, output, level, held)
+              ? held
+              : sound_on(show, output, {cameras.begin(), cameras.end()}, level);
   } else {
     shuffle = lookup(show.shuffles, output.sound.at(level).shuffle);
   }
-  if (shuffle == nullptr) return {};
-  std::vector<ChannelPick> picks = shuffle->channels;
+  if (shuffle == nullptr) return {source, own};
+  LevelSound sound{.source = source, .picks = shuffle->channels};
   const Shuffle* initial = lookup(show.shuffles, own);
-  for (ChannelPick& pick : picks) {
+  for (ChannelPick& pick : sound.picks) {
     if (pick.sound != kFollow) continue;
-    pick = initial != nullptr && pick.channel < std::ssize(initial->channels)
-               ? initial->channels[pick.channel]
-           : own != Id{} ? ChannelPick{own, pick.channel}
-                         : ChannelPick{};
+    if (initial != nullptr) {
+      pick = pick.channel < std::ssize(initial->channels) ? initial->channels[pick.channel] : ChannelPick{};
+    } else {
+      pick = own != Id{} ? ChannelPick{own, pick.channel} : ChannelPick{};
+      sound.own = own;
+    }
   }
-  return picks;
+  return sound;
 }
 
-Heard heard_on(const Show& show, const Output& output, const Sources& sources, std::size_t level) {
-  Heard heard{sound_on(show, output, sources, level), picks_on(show, output, sources, level)};
+bool can_be_held(const Show& show, const Output& output, std::size_t level, Id sound) {
+  const Sound* config = lookup(show.sounds, sound);
+  const Production* production = lookup(show.productions, output.production);
+  return config != nullptr && production != nullptr && level < output.sound.size() &&
+         std::ranges::count(production->venues, config->venue) > 0 &&
+         holds_words_of(output.sound[level].format, config->format);
+}
+
+Heard heard_on(const Show& show, const Output& output, const Sources& sources, std::size_t level,
+               const Sources& under) {
+  LevelSound sent = level_sound(show, output, sources, level, under);
+  Heard heard{sent.source, std::move(sent.picks)};
   const SoundLevel& config = output.sound.at(level);
   for (ChannelPick& pick : heard.picks) {
     const Sound* sound = lookup(show.sounds, pick.sound);

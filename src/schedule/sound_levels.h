@@ -12,16 +12,31 @@ Sources initial_sources(const Output& output);
 
 /// The Sound or Shuffle on one of its sound levels. None means silence: there is no such sound to follow.
 Id sound_on(const Show& show, const Output& output, const Sources& sources, std::size_t level);
-/// Where each of that level's channels then comes from. Empty if it carries a sound as it is.
-std::vector<ChannelPick> picks_on(const Show& show, const Output& output, const Sources& sources,
-                                  std::size_t level);
 
-/// What a level airs. Those two are what its receiver is sent, which may not fit the level.
-struct Heard {
-  Id source{};                     ///< As `sound_on`, but none if it does not fit.
-  std::vector<ChannelPick> picks;  ///< As `picks_on`, with silence for each that does not fit.
+/// What a level is made of. Its receiver is sent all of that, whether or not it fits.
+struct LevelSound {
+  Id source{};  ///< As `sound_on`.
+  /// The sound that it carries as it is, or that bare numbers pick from. It is none while there is no sound
+  /// to follow, and empty if a shuffle has no bare number.
+  std::optional<Id> own;
+  std::vector<ChannelPick> picks;  ///< Where each channel comes from. Empty if it carries a sound as it is.
+
+  bool operator==(const LevelSound&) const = default;
 };
-Heard heard_on(const Show& show, const Output& output, const Sources& sources, std::size_t level);
+/// `under` is as in Switch.
+LevelSound level_sound(const Show& show, const Output& output, const Sources& sources, std::size_t level,
+                       const Sources& under = {});
+
+/// What that level airs.
+struct Heard {
+  Id source{};                     ///< None if it does not fit.
+  std::vector<ChannelPick> picks;  ///< With silence for each that does not fit.
+};
+Heard heard_on(const Show& show, const Output& output, const Sources& sources, std::size_t level,
+               const Sources& under = {});
+/// Whether a fallback may hold that sound for the level to pick channels from. Unlike one that is taken, it
+/// need not have all of them.
+bool can_be_held(const Show& show, const Output& output, std::size_t level, Id sound);
 
 /// The flow of data that goes with its picture, if there is one.
 Id data_on(const Show& show, const Sources& sources);

@@ -158,6 +158,7 @@ RtpSource read_rtp_source(Draft& draft, const Setting& camera, const Setting& ve
     source.proxy = read_rtp_input(draft, proxy, venue, inherited);
   }
   source.picture.is_half_rate = camera["half_rate"].flag(false);
+  if (source.proxy) source.proxy->is_half_rate = source.picture.is_half_rate;
   if (source.picture.is_half_rate && source.srt)
     camera["half_rate"].fail("is of no use, since SRT is brought to the show's rate as it is decoded");
   if (source.picture.is_half_rate && std::get<VideoFormat>(source.picture.format).interlaced)

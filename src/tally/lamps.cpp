@@ -51,14 +51,14 @@ void add_routing(const Show& show, const Production& production, const View& vie
     for (const auto& [frame, cut] : seen->cuts) routing[id].program[frame] = layers_of(cut.cameras);
     for (std::size_t level = 0; level < output.sound.size(); ++level) {
       Crosspoints& sound = routing[output.sound[level].flow];
-      const auto heard_with = [&](const Sources& sources) {
-        const Heard heard = heard_on(show, output, sources, level);
+      const auto heard_with = [&](const Sources& sources, const Sources& under) {
+        const Heard heard = heard_on(show, output, sources, level, under);
         const std::set<Id> picked = sounds_in(heard.picks);
         return picked.empty() ? named_sources({heard.source}) : std::vector(picked.begin(), picked.end());
       };
       const bool has_preview = !named_sources({sound_entry(output, seen->preview, level, kNotNamed)}).empty();
-      sound.preview = has_preview ? heard_with(seen->preview) : std::vector<Id>{};
-      for (const auto& [frame, cut] : seen->cuts) sound.program[frame] = heard_with(cut.cameras);
+      sound.preview = has_preview ? heard_with(seen->preview, {}) : std::vector<Id>{};
+      for (const auto& [frame, cut] : seen->cuts) sound.program[frame] = heard_with(cut.cameras, cut.under);
     }
   }
 }

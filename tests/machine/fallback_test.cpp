@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "machine/fixture.h"
+#include "schedule/actions.h"
 
 namespace framelock {
 namespace {
@@ -41,6 +42,29 @@ TEST_F(Fallbacks, HoldASoundOnlyWhileItsLayerStandsOnThem) {
 
   press("anna", Take{{{kOut1, only(2, mix, 3)}}});
   EXPECT_EQ(cut_at(booking).cameras[2], mix) << "an operator's breakaway stays";
+}
+
+TEST_F(Fallbacks, HoldASoundUnderAShuffleWhichOutlastsThem) {
+  const Id mix = id_of("v1/mix");
+  const Id shuffle = id_of("world/spanish");
+  adopt({{kOut1, {camera(1), camera(2), kFollow}}}, kStart - 100);
+  for (const bool mix_dies : {false, true}) {
+    const FrameNumber taken = press("anna", Take{{{kOut1, {camera(1), camera(2), shuffle}}}}).frame;
+    tick = taken + 10;
+    const FrameNumber booking = tick + 100;
+    press("anna", booked(right(5), booking));
+    fall_back({{{kOut1, {kNotNamed, camera(kSpare), mix}}}}, taken);
+    FrameNumber last = press("anna", left(4)).frame;
+    EXPECT_EQ(held_sound(cut_at(last), 2), mix);
+    tick = last + 10;
+    if (mix_dies) last = fall_back({{{kOut1, only(2, kFollow, 3)}}}, last).frame;
+    carry_forward(state.outputs.at(kOut1), taken);
+    EXPECT_EQ(is_held(cut_at(last), 2), !mix_dies);
+    EXPECT_FALSE(is_on_spare(cut_at(last), 2));
+    for (FrameNumber frame = taken; frame <= booking; ++frame) ASSERT_EQ(cut_at(frame).cameras[2], shuffle);
+    EXPECT_EQ(cut_at(booking).under, Sources{});
+    tick = booking + 10;
+  }
 }
 
 TEST_F(Fallbacks, HoldASoundForItsOwnLayerThoughBothHaveLostOneCamera) {

@@ -1,5 +1,6 @@
 // What real encoders and real mistakes send to a camera's port: what airs, and what the alarm says.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -99,6 +100,34 @@ TEST(Senders, AStrayGainsNothingByTheGatewaysRestart) {
     }
     EXPECT_EQ(missing(venue, kToday, kToday + 100), 5);
   }
+}
+
+TEST(Senders, ANewPortWaitsUntilTheOldIsClosedOrTenSecondsHavePassed) {
+  for (const bool has_restarted : {false, true}) {
+    for (const bool is_closed : {false, true}) {
+      Venue venue(kRaw);
+      venue.input.check_ports_with(
+          [&](std::size_t, const Address& port) { return port == kEncoder && is_closed; });
+      has_restarted ? venue.input.expect({kEncoder}, true)
+                    : venue.receive(kToday - 1, frame_of(kRaw, kToday - 1));
+      for (FrameNumber frame = kToday; frame < kToday + 520; ++frame) {
+        venue.receive(frame, frame_of(kRaw, frame), kOtherPort);
+        if (frame == kToday + 100) {
+          EXPECT_EQ(venue.alarms().empty(), is_closed);
+        }
+      }
+      EXPECT_NEAR(missing(venue, kToday, kToday + 520), is_closed ? 12 : 499, 1);
+      EXPECT_THAT(venue.alarms(), IsEmpty());
+    }
+  }
+}
+
+TEST(Senders, KnownBugAStrayNeverAirsInALongPause) {
+  Venue venue(kRaw);
+  venue.input.check_ports_with([](std::size_t, const Address&) { return false; });
+  venue.receive(kToday, frame_of(kRaw, kToday));
+  venue.receive(kToday + 600, frame_of(kRaw, kToday + 600), kOtherPort);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(venue.pictures.size(), 1U), "pictures");
 }
 
 TEST(Senders, AnotherMachineStaysBarredAfterARestartHoweverLongTheCameraIsAway) {

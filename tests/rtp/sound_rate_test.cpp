@@ -134,63 +134,60 @@ TEST(SoundRate, StallsAreNoChangeOfRateAndCostALockedSoundNothing) {
   EXPECT_THAT(worst_of(Timing::kArrival, &Ways::stalls).rate_alarms, IsEmpty());
 }
 
-TEST(SoundRate, KnownBugAQueueOrAWayThatStepsOrWandersHoldsUpNoLockedSound) {
+TEST(SoundRate, AQueueOrAWayThatStepsOrWandersHoldsUpNoLockedSound) {
   for (const auto kind : {&Ways::steps, &Ways::wander, &Ways::queues}) {
     const Outcome outcome = worst_of(Timing::kSt2110, kind);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome.latest, 80ms), "latest");
-    if (kind == &Ways::queues) {
-      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
-    } else {
-      EXPECT_EQ(outcome.missing, 0);
-    }
+    EXPECT_LT(outcome.latest, 80ms);
+    EXPECT_EQ(outcome.missing, 0);
+    EXPECT_THAT(outcome.rate_alarms, IsEmpty());
   }
 }
 
 /// For a third of a second its packets come just as those of 44.1 kHz would.
 double like_a_lower_rate(double ms) { return std::fmod(ms, 340) * (48'000.0 / 44'100 - 1); }
 
-TEST(SoundRate, KnownBugAQueueThatGrowsAtThePaceOfALowerRateCostsNoFrame) {
+TEST(SoundRate, AQueueThatGrowsAtThePaceOfALowerRateCostsNoFrame) {
   const Outcome outcome = play(Timing::kArrival, 1, like_a_lower_rate);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outcome.latest, 200ms), "latest");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+  EXPECT_LT(outcome.latest, 200ms);
+  EXPECT_EQ(outcome.missing, 0);
 }
 
-TEST(SoundRate, KnownBugAQueueRaisesNoAlarmOverALockedSound) {
+TEST(SoundRate, AQueueRaisesNoAlarmOverALockedSound) {
   const Outcome outcome = play(Timing::kSt2110, 1, like_a_lower_rate);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.rate_alarms, IsEmpty()), "sends 44100 samples");
+  EXPECT_THAT(outcome.rate_alarms, IsEmpty());
 }
 
-TEST(SoundRate, KnownBugASlowlyGrowingQueueCostsALockedSoundNoFrame) {
+TEST(SoundRate, ASlowlyGrowingQueueCostsALockedSoundNoFrame) {
   const Outcome outcome = play(Timing::kSt2110, 1, [](double ms) { return std::min(0.012 * ms, 50.0); });
   EXPECT_LT(outcome.latest, 80ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+  EXPECT_EQ(outcome.missing, 0);
 }
 
-TEST(SoundRate, KnownBugABacklogThatComesAtTwiceThePaceIsNoChangeOfRate) {
+TEST(SoundRate, ABacklogThatComesAtTwiceThePaceIsNoChangeOfRate) {
   const Outcome outcome =
       play(Timing::kArrival, 1, [](double ms) { return std::max(0.0, 400 - std::fmod(ms, 5000) / 2); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.rate_alarms, IsEmpty()), "sends 96000 samples");
+  EXPECT_THAT(outcome.rate_alarms, IsEmpty());
 }
 
-TEST(SoundRate, KnownBugOneStepInTheWayIsNoChangeOfRate) {
+TEST(SoundRate, OneStepInTheWayIsNoChangeOfRate) {
   std::set<std::string> alarms;
   for (int at = 0; at < 100 && alarms.empty(); at += 10)
     alarms.merge(play(Timing::kArrival, 4, [at](double ms) { return ms < at ? 0 : 17.5; }).rate_alarms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarms, IsEmpty()), "sends 44100 samples");
+  EXPECT_THAT(alarms, IsEmpty());
 }
 
-TEST(TwoLeggedSound, KnownBugAFreeOneAirsWhileItsEarlyLegComesAndGoes) {
+TEST(TwoLeggedSound, AFreeOneAirsWhileItsEarlyLegComesAndGoes) {
   const auto is_out = [](int ms) { return ms % 500 < 100; };
   ASSERT_EQ(play(Timing::kSt2110, 4, steady(30), is_out).missing, 0);
   const Outcome outcome = play(Timing::kArrival, 4, steady(30), is_out);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+  EXPECT_EQ(outcome.missing, 0);
 }
 
-TEST(TwoLeggedSound, KnownBugAFreeOneLosesNoFrameWhenItsEarlyLegFails) {
+TEST(TwoLeggedSound, AFreeOneLosesNoFrameWhenItsEarlyLegFails) {
   const auto is_out = [](int ms) { return ms > 1000 && ms < 6000; };
   ASSERT_EQ(play(Timing::kArrival, 4, steady(15), is_out).missing, 0);
   const Outcome outcome = play(Timing::kArrival, 4, steady(35), is_out);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+  EXPECT_EQ(outcome.missing, 0);
 }
 
 /// A frame's samples at a time, at 12 frames a second, and each burst up to 15 ms late. GStreamer and ffmpeg

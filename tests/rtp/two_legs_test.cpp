@@ -163,9 +163,52 @@ TEST_P(TwoLegs, NamedSendersNeedNeverBeHeardTogether) {
     input.sender = Address::parse_ip("10.0.0.1");
     input.second_leg->sender = Address::parse_ip("10.9.0.1");
   });
-  EXPECT_EQ(play(5, none, all) + play(5, all, none), 0);
+  EXPECT_EQ(play(5, none, all), 0);
+  // The first frames wait, as after any loss, to see whether the other leg has stopped.
+  for (; next < kToday + 10; ++next) bring(0, from[0], frame(next, packer), all);
+  for (FrameNumber number = kToday; number < next; ++number)
+    EXPECT_EQ(venue.pictures[number], noise_picture(GetParam(), number));
+  EXPECT_EQ(play(5, all, none), 0);
   from[1] = kOtherMachine;
   EXPECT_EQ(play(5, none, all), 5);
+}
+
+TEST_P(TwoLegs, ANamedLegThatBringsAnotherChannelNeverAirs) {
+  from[1].port = from[0].port;
+  venue.reload([](RtpInput& input) {
+    input.sender = Address::parse_ip("10.0.0.1");
+    input.second_leg->sender = Address::parse_ip("10.9.0.1");
+  });
+  for (const int apart : {0, 9000}) {
+    packer.ssrc += 1;
+    play(2, all, none);
+    for (const FrameNumber end = next + 60; next < end;) {
+      Packer other{packer.ssrc, static_cast<std::uint16_t>(packer.sequence + apart)};
+      bring(1, from[1], frame(next, other, 600), all);
+      ASSERT_EQ(play(1, all, none), 0) << apart;
+    }
+    EXPECT_THAT(venue.alarms(), testing::Contains(HasSubstr("different streams on its two legs")));
+    const std::size_t aired = venue.pictures.size();
+    for (const FrameNumber end = next + 60; next < end; ++next)
+      bring(1, from[1], frame(next, packer, 600), all);
+    EXPECT_EQ(venue.pictures.size(), aired);
+    EXPECT_EQ(play(3, all, all) + play(60, odd, even), 0) << "once it has been put right";
+  }
+}
+
+TEST_P(TwoLegs, TheCameraKeepsItsSenderWhenEitherLegIsLeftAlone) {
+  const RtpInput both = venue.input.setting();
+  Packer stray{.ssrc = 9};
+  for (const std::size_t left : {1, 0}) {
+    venue.reload([&](RtpInput& input) { input = both; });
+    EXPECT_EQ(play(3, all, all), 0);
+    venue.reload([&](RtpInput& input) { input = both.on_leg(left); });
+    for (const FrameNumber end = next + 20; next < end; ++next) {
+      bring(0, kOtherMachine, frame(next, stray, 600), all);
+      bring(0, from.at(left), frame(next, packer), all);
+      ASSERT_EQ(venue.pictures[next], noise_picture(GetParam(), next)) << left;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryFormat, TwoLegs, testing::Values(kXs, kJpeg, kRaw));

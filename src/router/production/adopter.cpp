@@ -5,6 +5,7 @@
 #include "router/needs.h"
 #include "router/production/cold_frames.h"
 #include "router/production/uses.h"
+#include "show/cascade.h"
 #include "show/packet_settings.h"
 
 namespace framelock {
@@ -46,6 +47,22 @@ bool waits_for_version(const Show& show, const Command& command) {
     const Output* output = lookup(show.outputs, change.first);
     return output == nullptr || names_sound(change.second, output->initial.size());
   });
+}
+
+/// A frame by which each level that the show adds to one of the production's cascades has begun, or 0. Until
+/// then the levels that will follow it keep to the cascade's first. Upstream adopts the show by itself, and
+/// this is the latest frame that it can choose while it is on air.
+FrameNumber start_of_upstream_levels(const Show& before, const Show& show, const Production& production,
+                                     ShowTime now) {
+  FrameNumber start = 0;
+  for (const Id id : cascades_of(show, production)) {
+    const Output& output = show.outputs.at(id);
+    const Output* was = lookup(before.outputs, id);
+    if (was == nullptr || was->sound.empty() || was->sound.size() >= output.sound.size()) continue;
+    const Duration way_to_venues = show.productions.at(output.production).longest_delay();
+    start = std::max(start, show.rate.frame_from(now + Adopter::kWaitForThird + kMaxLead + way_to_venues));
+  }
+  return start;
 }
 
 }  // namespace
@@ -133,6 +150,10 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
       if (output.leader != Id{}) leaders[id] = output.leader;
     }
     adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
+    if (const Show* before =
+            adoption().files.empty() ? nullptr : show_with(adoption().files.rbegin()->second))
+      adopt.cold = std::max(adopt.cold,
+                            start_of_upstream_levels(*before, show, production, node_.timebase().show(now)));
     adopt.objections = objections(show);
     offered_version_ = list_outputs(show, production, member_.state(), adopt) ? show.version : 0;
     offered_frame_ = adopt.cold;
@@ -217,7 +238,7 @@ std::vector<Cut> Adopter::cuts_of(Id id, const OutputState& output, FrameNumber 
   std::vector<Cut> cuts;
   for (auto cut = cut_in_force(output.cuts, first);
        cut != output.cuts.end() && (cuts.empty() || cut->first < end); ++cut)
-    cuts.push_back({cut->first, cut->second.cameras});
+    cuts.push_back({.frame = cut->first, .cameras = cut->second.cameras, .under = cut->second.under});
   const auto& files = adoption().files;
   if (files.empty() || (files.rbegin()->first <= first && files.rbegin()->second == node_.show().digest))
     return cuts;
@@ -225,7 +246,10 @@ std::vector<Cut> Adopter::cuts_of(Id id, const OutputState& output, FrameNumber 
     const auto after = std::ranges::upper_bound(cuts, file->first, {}, &Cut::frame);
     if (after == cuts.begin() || std::prev(after)->frame == file->first) continue;
     const Cut& before = *std::prev(after);
-    cuts.insert(after, {file->first, before.cameras, before.continues.value_or(before.frame)});
+    cuts.insert(after, {.frame = file->first,
+                        .cameras = before.cameras,
+                        .continues = before.continues.value_or(before.frame),
+                        .under = before.under});
   }
   for (Cut& cut : cuts) choose_settings(id, std::max(cut.frame, first), cut);
   return cuts;

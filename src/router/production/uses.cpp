@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "schedule/fallback.h"
 #include "schedule/sound_levels.h"
 #include "show/reload.h"
 #include "show/shuffles.h"
@@ -18,9 +19,9 @@ bool fits(const Show& show, const Output& output, std::size_t level, Id source) 
 
 /// Each sound or named shuffle that the level takes, and whether all that it takes of it fits.
 std::map<Id, bool> carried_on(const Show& show, const Output& output, const Sources& sources,
-                              std::size_t level) {
-  const Heard heard = heard_on(show, output, sources, level);
-  const std::vector<ChannelPick> picks = picks_on(show, output, sources, level);
+                              std::size_t level, const Sources& under) {
+  const Heard heard = heard_on(show, output, sources, level, under);
+  const std::vector<ChannelPick> picks = level_sound(show, output, sources, level, under).picks;
   const Id own = sound_on(show, output, sources, level);
   std::map<Id, bool> carried;
   if (const Shuffle* shuffle = lookup(show.shuffles, own); shuffle == nullptr || !shuffle->is_of_a_level)
@@ -46,10 +47,11 @@ class OutputChange {
   bool ends_output() const { return output_ == nullptr; }
 
   /// Why the next show cannot air all that these bring to its levels. `how` is such as "on air".
-  void object_to(const Sources& sources, std::string_view how, std::vector<std::string>& objections) const {
+  void object_to(const Sources& sources, std::string_view how, std::vector<std::string>& objections,
+                 const Sources& under = {}) const {
     const std::size_t before = objections.size();
     object_to_named(sources, how, objections);
-    if (objections.size() == before) object_to_followed(with_following(sources), how, objections);
+    if (objections.size() == before) object_to_followed(with_following(sources), under, how, objections);
   }
 
   /// Only for the sources that they name. One that a forced file has taken is as good as gone.
@@ -89,13 +91,14 @@ class OutputChange {
   }
 
   /// For the sounds that its levels carry by following, or through a shuffle.
-  void object_to_followed(const Sources& sources, std::string_view how,
+  void object_to_followed(const Sources& sources, const Sources& under, std::string_view how,
                           std::vector<std::string>& objections) const {
     for (std::size_t level = 0; level < was_.sound.size(); ++level) {
       if (!is_named(sources, was_.initial.size() + level)) continue;
-      const auto afterwards =
-          level < output_->sound.size() ? carried_on(next_, *output_, sources, level) : std::map<Id, bool>();
-      for (const auto& [sound, does_fit] : carried_on(running_, was_, sources, level)) {
+      const auto afterwards = level < output_->sound.size()
+                                  ? carried_on(next_, *output_, sources, level, under)
+                                  : std::map<Id, bool>();
+      for (const auto& [sound, does_fit] : carried_on(running_, was_, sources, level, under)) {
         const bool* will_fit = lookup(afterwards, sound);
         if (!may_use(next_, next_.productions.at(was_.production), sound) ||
             (does_fit && will_fit != nullptr && !*will_fit))
@@ -151,7 +154,7 @@ void object_to_change(const OutputChange& change, const OutputState& held, Frame
     } else if (is_off_air) {
       change.object_to_named(change.on_ending_levels(cut.cameras), "on air", objections);
     } else {
-      change.object_to(cut.cameras, "on air", objections);
+      change.object_to(cut.cameras, "on air", objections, cut.under);
     }
   }
   if (!is_off_air) change.object_to(held.preview(), "on preview", objections);
@@ -190,11 +193,27 @@ void add_soundless_cameras(const Show& show, const Output& output, const Sources
   }
 }
 
-bool fits(const Show& show, const Output& output, const Sources& sources) {
+bool fits(const Show& show, const Output& output, const Sources& sources, bool is_fallback = false) {
+  const std::size_t layers = output.initial.size();
+  const bool may_hold =
+      is_fallback && std::ranges::any_of(cameras_in(output, sources), [](Id id) { return id != kNotNamed; });
   for (std::size_t level = 0; level < sources.size(); ++level) {
+    if (may_hold && level >= layers && can_be_held(show, output, level - layers, sources[level])) continue;
     if (!fits(show, output, level, sources[level])) return false;
   }
   return true;
+}
+
+/// Those of a cut's sources that must fit as in a take. A held sound need only be heard.
+Sources sources_to_fit(const Show& show, const Output& output, const Switch& cut) {
+  Sources sources = cut.cameras;
+  for (std::size_t sound = 0; sound < output.sound.size(); ++sound) {
+    const std::size_t level = output.initial.size() + sound;
+    if (is_held(cut, level) && can_be_held(show, output, sound, sources[level]) &&
+        heard_on(show, output, cut.cameras, sound).source == sources[level])
+      sources[level] = kNotNamed;
+  }
+  return sources;
 }
 
 }  // namespace
@@ -206,7 +225,8 @@ std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, Fram
     if (output == nullptr) continue;
     std::set<std::pair<Level, Id>> in_use;
     for (auto cut = cut_in_force(held.cuts, from); cut != held.cuts.end(); ++cut) {
-      for (Level level = 0; const Id source : cut->second.cameras) in_use.emplace(level++, source);
+      for (Level level = 0; const Id source : sources_to_fit(show, *output, cut->second))
+        in_use.emplace(level++, source);
     }
     for (const Previewed& preview : held.previews) in_use.emplace(preview.level, preview.source);
     for (const auto& [level, source] : in_use) {
@@ -220,7 +240,7 @@ std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, Fram
 bool fits(const Show& show, const Command& command) {
   return std::ranges::all_of(changes_of(command), [&](const auto& change) {
     const Output* output = lookup(show.outputs, change.first);
-    return output == nullptr || fits(show, *output, change.second);
+    return output == nullptr || fits(show, *output, change.second, command.replaces.has_value());
   });
 }
 
@@ -267,9 +287,9 @@ void add_source_alarms(const Show& show, const ScheduleState& state, FrameNumber
   for (const auto& [id, held] : state.outputs) {
     const Output* output = lookup(show.outputs, id);
     if (output == nullptr) continue;
-    const Sources& on_air = cut_in_force(held.cuts, leaving)->second.cameras;
-    add_soundless_cameras(show, *output, on_air, status);
-    if (!fits(show, *output, on_air))
+    const Switch& on_air = cut_in_force(held.cuts, leaving)->second;
+    add_soundless_cameras(show, *output, on_air.cameras, status);
+    if (!fits(show, *output, sources_to_fit(show, *output, on_air)))
       status.alarm("camera_removed", output->name,
                    "It is on a camera that this router's show file does not give it. Cut it to another.");
   }
