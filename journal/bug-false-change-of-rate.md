@@ -15,7 +15,7 @@ verdict stands only while it is seen. Its samples are kept meanwhile, so a momen
 
 **Cost.** A locked source that does change its rate, with unbroken timestamps and much jitter, may air some of the 3 s that the slow verdict takes.
 
-**Left.** On one leg, a step in the delay, a growing queue or a backlog can still raise the false alarm, and is taken at its word if the sound runs free: `SoundRate.KnownBug*`.
+**Left.** `SoundRate.KnownBugALongQueue*`.
 A queue that grows by 88 ms a second gives a free 48 kHz sound the very arrivals and timestamps of one at 44.1 kHz, so whatever silences the one within 350 ms silences the other.
 
 ## A stricter meter, tried and taken out
@@ -39,16 +39,31 @@ It lost because true changes then aired at the wrong pitch, as the sound test sh
 A wrong pitch is worse than silence under an alarm. Each rule that doubts a false change also doubts a true one, and the rules had been tried on true changes with little jitter only.
 `SoundRate.ALockedSound*`, `SoundRate.AHigherRate*` and `SoundRate.ALowerRate*` now guard that side.
 
-## Two older bugs of a free sound, still open
+## Steps, queues and backlogs
 
-The sound test found both. A locked sound has neither.
+**Found by** the sound test. A queue that grew by 12 ms a second silenced a locked sound for 119 of about 450 frames.
 
-- **The early leg comes and goes.** With legs 30 ms apart, and the early one out for 100 ms in every 500, the sound is silent from the fifth second on. By the code, `ArrivalClock` counts each late run
-  as a move but not the way back, and three moves make the timestamps useless. Cameras share that clock.
-- **The early leg fails.** With legs 25 to 45 ms apart, the sound jumps to the late leg's place after 3 s, and back at the return, each time through a silent frame. The steering cannot tell the other leg from a source that stays late.
+**Cause.** The meter went by pace alone. But a queue has an end, and another rate has none.
 
-`TwoLeggedSound.KnownBug*` shows both.
+**Fix.** It remembers when the source last kept time. The stricter meter doubted a verdict by the new rate's line, which jitter crosses. These rules go by the old line, which a true change never comes back to.
 
-**With that undone,** a queue that grows by 12 ms a second silences a locked sound again: 119 and 117 of about 450 frames, in two runs on real processes. `SoundRate.KnownBugASlowlyGrowingQueue*` shows it.
-A locked sound is also late again. In ten simulated patterns of each kind, all within 50 ms, a frame took up to 117 ms under steps, 216 under a wandering way and 285 under queues.
-The stricter meter had kept all under 80. Four of the queues cost 207 to 331 frames. `SoundRate.KnownBugAQueueOrAWay*` shows it.
+- A source is believed while it is within 60 ms of that time, unless it runs free and keeps to a usual rate.
+- A lower rate is withdrawn when a packet is back within 5 ms of it.
+- No verdict is given while the newest slices keep time, as they do after a step.
+- What comes too fast is held back as before, but raises no alarm until it is ahead of that time.
+
+**Test.** The `SoundRate` tests of queues, steps and backlogs, which were expected to fail. The three that guard the other side are unchanged.
+
+**Cost.** A locked source that counts on at 44.1 kHz airs for about 0.8 s, and one that is barely 1% out for up to 6 s. Both figures are 60 ms over the error.
+
+## The early leg of a free sound
+
+**Found by** the sound test. With legs 30 ms apart, a free sound jumped when its early leg failed, and went silent if that came and went.
+
+**Cause.** The late leg's packets looked like a source that had become late.
+
+**Fix.** `LegLag` measures how far a leg is behind, and that is taken off its arrivals.
+
+**Test.** `TwoLeggedSound.AFreeOne*`.
+
+**Cost.** None, if the delay has the room that two legs need anyway.

@@ -17,8 +17,18 @@ machine waits 250 ms, and another machine 1 s. A file that is missing or damaged
 
 **Left.** A stray still wins if the camera is away for that second. Data is not waited for, since a cue would be lost.
 
-## In the camera's pause: no fix
+## In the camera's pause
 
-A new port on the holder's machine, while the holder is silent, is packet for packet what an encoder's restart looks like. The two differ only
-in whether the old port speaks again later. Any wait that is longer than a pause keeps a restarted camera off air for as long, and
-the manual promises 250 ms. `sender` with a port rules the stray out. The case `stray_airs_in_a_pause` stays.
+**Cause.** A new port on the holder's machine, while the holder is silent, is packet for packet what an encoder's restart looks like.
+
+**Wrong guess.** That nothing could tell them apart. The packets cannot, but the machine can: a restart closes the old port, and a pause does not.
+
+**Fix.** The gateway sends an empty datagram to the old port. If ICMP says that it is closed, the new one airs after 250 ms. Otherwise it waits 10 s, under `rtp_two_senders`.
+
+**Not built.** To require `sender` with a port would refuse most shows, and keep every encoder that restarts off air.
+
+**Test.** `stray_airs_in_a_pause` and `Senders.ANewPortWaits*`.
+
+**Cost.** Behind a firewall that drops either packet, a restart on a new port costs 10 s. Linux sends one machine six such answers at once and then one a second, so many encoders that restart together return in turn.
+
+**Left.** A pause of over 10 s looks like a restart behind a firewall. An encoder that has ended, and a stray that then starts, look like any restart. `Senders.KnownBug*` shows the first. Data is not asked about, since a cue cannot wait.

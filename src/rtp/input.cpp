@@ -192,14 +192,16 @@ std::uint32_t Input::frame_timestamp() const {
 void Input::merge(std::size_t leg, const Address& from, const Packet& packet) {
   LegMerger& merger = merger_.value();
   const auto& holder = lock_.holder();
-  if (const auto unused =
-          merger.match(leg, from, packet, holder ? std::optional(holder->address) : std::nullopt)) {
+  const auto unused = merger.match(leg, from, packet, holder ? std::optional(holder->address) : std::nullopt);
+  if (unused) {
     lock_.forget(*unused);
     std::erase_if(feeds_, [&](const auto& entry) { return !lock_.remembers(entry.first); });
   }
   const Sender sender{merger.name_of(leg, from), packet.ssrc};
   const Likeness likeness = merger.compare(now_, leg, sender.address, packet);
-  if (LegTrust& trust = trust_of(sender, leg); !trust.add(now_, leg, from, packet, likeness))
+  LegTrust& trust = trust_of(sender, leg);
+  if (unused && is_telling(packet.payload, is_video())) trust.prove();
+  if (!trust.add(now_, leg, from, packet, likeness))
     ++counters_.dropped_packets[trust.has_stray(MonoTime::min()) ? "other_sender" : "spare"];
 }
 

@@ -24,6 +24,8 @@ class LegTrust {
 
   /// For each packet. False unless it has gone to the sink.
   bool add(MonoTime now, std::size_t leg, const Address& from, const Packet& packet, Likeness likeness);
+  /// The same telling packet has come on both legs, while they were taken for two senders.
+  void prove() { is_proved_ = !differs_; }
   /// When the other leg is to take over.
   MonoTime due() const;
   /// Both legs must have been read up to `now`.

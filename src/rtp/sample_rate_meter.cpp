@@ -25,6 +25,7 @@ constexpr Duration kSlice = 50ms;
 /// How far a source may stray from a usual rate's pace over all the slices. At 44100 it is by then 18 ms from
 /// the show's.
 constexpr Duration kMostStray = 1500us;
+constexpr Duration kEmptyQueue = 5ms;
 
 }  // namespace
 
@@ -61,7 +62,7 @@ void SampleRateMeter::add(ShowTime now, ShowTime arrival, std::uint32_t timestam
 void SampleRateMeter::add_to_slice(ShowTime now, const Quickest& packet) {
   // A source that has slowed down never comes back to its old time. A queue does, when it empties.
   if (changed_to_.value_or(kSampleRate) < kSampleRate && on_time_ &&
-      gain_at(kSampleRate, *on_time_, packet) >= -to_seconds(kMostStray)) {
+      gain_at(kSampleRate, *on_time_, packet) >= -to_seconds(kEmptyQueue)) {
     changed_to_.reset();
     slices_.clear();
   }
@@ -83,9 +84,12 @@ void SampleRateMeter::judge_slices() {
   // change stands only for as long as it is seen.
   if (is_locked_ || keeps_to(kRightRate)) changed_to_.reset();
   // The slices on either side of one step may lie on another rate's line, but those after it keep time.
-  const bool is_explained = keeps_to(kRightRate, 2) || (is_locked_ && may_be_queued());
+  const double gain_of_late = gain_at(kSampleRate, slices_[kSlices / 2].quickest.at(kRightRate),
+                                      slices_.back().quickest.at(kRightRate));
+  const bool is_explained =
+      std::abs(gain_of_late) <= to_seconds(kMostStray) || (is_locked_ && may_be_queued());
   for (std::size_t rate = 0; !is_explained && rate < kUsualRates.size(); ++rate) {
-    if (keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
+    if (rate != kRightRate && keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
   }
   is_catching_up_ = changed_to_ > kSampleRate && on_time_ && lead() <= to_seconds(kLongestQueue);
 }
@@ -102,7 +106,7 @@ bool SampleRateMeter::may_be_queued() const {
 }
 
 /// The slices are taken in pairs, so that each has several bursts to choose from.
-bool SampleRateMeter::keeps_to(std::size_t usual_rate, std::size_t pairs) const {
+bool SampleRateMeter::keeps_to(std::size_t usual_rate) const {
   const auto gain = [&](std::size_t slice) {
     return gain_at(kUsualRates.at(usual_rate), slices_.front().quickest.at(usual_rate),
                    slices_[slice].quickest.at(usual_rate));
@@ -110,7 +114,7 @@ bool SampleRateMeter::keeps_to(std::size_t usual_rate, std::size_t pairs) const 
   std::array<double, kSlices / 2> gains{};
   for (std::size_t pair = 0; pair < gains.size(); ++pair)
     gains.at(pair) = std::max(gain(2 * pair), gain(2 * pair + 1));
-  const auto [least, most] = std::ranges::minmax(std::span(gains).last(pairs));
+  const auto [least, most] = std::ranges::minmax(gains);
   return most - least <= to_seconds(kMostStray);
 }
 

@@ -67,8 +67,7 @@ class SampleRateMeter {
   void judge();
   void add_to_slice(ShowTime now, const Quickest& packet);
   void judge_slices();
-  /// Over the newest so many pairs of slices.
-  bool keeps_to(std::size_t usual_rate, std::size_t pairs = kSlices / 2) const;
+  bool keeps_to(std::size_t usual_rate) const;
   /// The seconds by which the newest slices are ahead of `on_time_`.
   double lead() const;
   bool may_be_queued() const;

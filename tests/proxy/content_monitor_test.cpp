@@ -63,6 +63,7 @@ TEST(ContentMonitor, LooksAtALostCameraThatIsInUseBeforeAnyOther) {
   SteppedClock clock;
   const OneInUse intake;
   ContentMonitor monitor({show, id_of("v1"), clock}, intake);
+  clock.run([polls = 0]() mutable { return ++polls > 3; });  // It has read the show.
   const auto passing = [&] { return std::ranges::count_if(all, [&](Id id) { return monitor.passes(id); }); };
   const auto show_until = [&](FrameNumber frame, const Buffer& picture,
                               const std::function<bool(int)>& is_over) {
@@ -71,7 +72,7 @@ TEST(ContentMonitor, LooksAtALostCameraThatIsInUseBeforeAnyOther) {
         clock.time = clock.time.load() + 1s;
         for (const Id id : all) monitor.look_at(show->cameras.at(id), {frame, Pieces(picture)});
       }
-      return is_over(polls++);
+      return is_over(polls++) || polls > 40;
     });
   };
   const Buffer black(rtp::noise_picture(rtp::kRaw, 1).size());

@@ -152,6 +152,11 @@ TEST(SoundRate, AQueueThatGrowsAtThePaceOfALowerRateCostsNoFrame) {
   EXPECT_EQ(outcome.missing, 0);
 }
 
+TEST(SoundRate, KnownBugALongQueueAtThePaceOfALowerRateCostsAFreeSoundNoFrame) {
+  const Outcome outcome = play(Timing::kArrival, 1, [](double ms) { return 2 * like_a_lower_rate(ms / 2); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+}
+
 TEST(SoundRate, AQueueRaisesNoAlarmOverALockedSound) {
   const Outcome outcome = play(Timing::kSt2110, 1, like_a_lower_rate);
   EXPECT_THAT(outcome.rate_alarms, IsEmpty());

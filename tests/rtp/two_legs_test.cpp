@@ -201,7 +201,7 @@ TEST_P(TwoLegs, TheCameraKeepsItsSenderWhenEitherLegIsLeftAlone) {
   Packer stray{.ssrc = 9};
   for (const std::size_t left : {1, 0}) {
     venue.reload([&](RtpInput& input) { input = both; });
-    EXPECT_EQ(play(3, all, all), 0);
+    EXPECT_EQ(play(20, all, all), 0);
     venue.reload([&](RtpInput& input) { input = both.on_leg(left); });
     for (const FrameNumber end = next + 20; next < end; ++next) {
       bring(0, kOtherMachine, frame(next, stray, 600), all);

@@ -5,6 +5,7 @@ second level moves to it before it has any sound, and drops out. It is tried thr
 
 With --control upstream has both levels from the start, and the file changes the second one's `initial`.
 """
+import re
 import time
 
 from essence_rig import (CONTROL, INPUTS, JPEG, MONO, Monitors, Show, Source, Sources, conclude, give_up, plain_show, runs, tai,
@@ -39,7 +40,8 @@ with Sources([camera, *sounds]), monitors:
             status, said = show.apply(NEW)
             if status:
                 conclude(not CONTROL, "the file was refused: " + said)
-            time.sleep(3)
+            last = max(map(int, re.findall(r"at frame (\d+)", said)))
+            time.sleep(max(3, last / 50 + 2 - tai()))
             first, second = (monitors.sounds(f"down {number}", 1, start) for number in (1, 2))
         print("downstream's second level, as (sound, channel):", runs(second))
         if second[min(second)] != ((2, 1),) or second[max(second)] != ((3, 1),):
