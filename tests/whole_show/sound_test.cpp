@@ -297,9 +297,10 @@ TEST_F(SoundLevels, ASoundThatOneIsBrokenAwayToCannotLeaveTheShow) {
 
 class Shuffles : public SoundLevels {
  protected:
-  explicit Shuffles(const std::string& more = "")
+  explicit Shuffles(const std::string& more = "", const std::string& follow = "")
       : SoundLevels(more + R"(
-          sound = [{ format = "L24/48000/4", channels = [2, 1, "v2/voice:1", "silence"] },
+          sound = [{ )" +
+                    follow + R"(format = "L24/48000/4", channels = [2, 1, "v2/voice:1", "silence"] },
                    { format = "L24/48000/2", channels = ["v1/voice:1", "v1/voice:1"] }]
           [[production.shuffle]]
           name = "wide"
@@ -411,6 +412,53 @@ TEST_F(ShufflesWithAFallback, ALiveChannelDoesNotHoldADeadCamerasSoundOnAir) {
   world.run_for(3s);
   EXPECT_THAT(channels(present() - 20),
               ElementsAre("v2/cam1/sound:2", "v2/cam1/sound:1", "v2/voice:1", "silence"));
+}
+
+TEST_F(ShufflesWithAFallback, NorDoesOneOfAShuffleThatWasCutTo) {
+  take({kNotNamed, id_of("world/wide")});
+  machine("v1").cameras_off = {id_of("v1/cam1")};
+  world.run_for(3s);
+  EXPECT_THAT(channels(present() - 20),
+              ElementsAre("v2/cam1/sound:2", "v1/cam4/sound:7", "v1/cam4/sound:8", "v2/mix:1"));
+}
+
+TEST_F(Shuffles, ADeadSoundThatIsNoLongerWaitedForIsHeardWhenItReturns) {
+  machine("v2").kill();
+  world.run_for(2s);
+  machine("v2").start<Venue>(show);
+  world.run_for(4s);
+  for (FrameNumber frame = present() - 50; frame < present() - 20; ++frame)
+    ASSERT_EQ(channels(frame)[2], "v2/voice:1");
+}
+
+class ShuffledMix : public Shuffles {
+ protected:
+  ShuffledMix() : Shuffles(R"(fallback = ["v2/cam1", "black"])", R"(follow = "venue", )") {}
+};
+
+TEST_F(ShuffledMix, IsHeldThroughTwoFallbacksUntilAnOperatorCuts) {
+  const FrameNumber first = take({kNotNamed, id_of("world/wide")});
+  for (const std::string venue : {"v1", "v2"}) {
+    machine(venue).cameras_off = {id_of(venue + "/cam1")};
+    world.run_for(2s);
+  }
+  machine("v2").cameras_off = {};
+  world.run_for(500ms);
+  const FrameNumber cut = take({id_of("v2/cam1")});
+  for (FrameNumber frame = first; frame < cut; ++frame)
+    ASSERT_EQ(channels(frame)[0], "v1/mix:2") << frame - first;
+  EXPECT_THAT(channels(cut), ElementsAre("to v2/mix:2", "v1/cam4/sound:7", "v1/cam4/sound:8", "v2/mix:1"));
+  expect_twins_alike_from(first);
+}
+
+TEST_F(ShuffledMix, ThatDiesWhileItIsHeldFollowsThePictureUnderTheSameShuffle) {
+  take({kNotNamed, id_of("world/wide")});
+  machine("v1").cameras_off = {id_of("v1/cam1")};
+  world.run_for(2s);
+  ASSERT_EQ(channels(present() - 20)[0], "v1/mix:2");
+  machine("v1").kill();
+  world.run_for(3s);
+  EXPECT_THAT(channels(present() - 20), ElementsAre("v2/mix:2", "silence", "silence", "v2/mix:1"));
 }
 
 class WithAFallback : public SoundLevels {
