@@ -56,6 +56,7 @@ struct Switch {
   std::uint64_t client = 0;
   ShowTime pressed;
   ShowTime meant_for;  ///< After a change of rate, the time of the frame that its answer named.
+  Sources under;  ///< For each level, or empty for none: the sound that a fallback holds under its shuffle.
 
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.
