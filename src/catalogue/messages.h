@@ -44,6 +44,10 @@ struct FoundingRequest {
   ShowTime time;
   bool is_agreed = false;  ///< Enough routers are ready, so each is to take the file and draw a ticket.
   std::optional<Era> era;
+
+  VersionListing version(ShowId show) const {
+    return {.show = show, .number = version_after_order(file.follows()), .file = file.file, .applied_at = time};
+  }
 };
 
 /// How a file compares with the one that a router last ran under an earlier release.

@@ -5,13 +5,16 @@
 #include <thread>
 
 #include "catalogue/era.h"
+#include "catalogue/parts.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "cli/spread.h"
 #include "cli/stranding.h"
 #include "io/host_name.h"
 #include "io/platform.h"
 #include "rtp/stills.h"
 #include "setup/founding.h"
+#include "setup/last_version.h"
 #include "setup/own_note.h"
 #include "show/change.h"
 #include "show/difference.h"
@@ -23,9 +26,6 @@ namespace framelock {
 namespace {
 
 using nlohmann::json;
-
-/// For every node to fetch a version, and to restart if it must.
-constexpr Duration kSpreadPatience = 5s;
 
 struct ApplyOptions {
   std::filesystem::path file;
@@ -86,7 +86,8 @@ void check_stills(const Show& show, const Show* before) {
   for (const auto& [still, fault] : rtp::make_stills(changed).faults) throw InputError(fault);
 }
 
-/// The desk may restart for the file before it has answered. Its version then says what became of that.
+/// The desk may restart for the file before it has answered. Its version then says what became of that, but
+/// not whether a catalogue has begun on it. So a founding or an order is sent again.
 json post_file(const DeskClient& desk, const ShowFile& file) try {
   std::fflush(stdout);
   return desk.post_bytes("/v1/versions", encode(file));
@@ -96,6 +97,7 @@ json post_file(const DeskClient& desk, const ShowFile& file) try {
   for (const MonoTime deadline = real_platform().now() + kSpreadPatience; real_platform().now() < deadline;) {
     std::this_thread::sleep_for(100ms);
     try {
+      if (begins_catalogue(file.approval)) return desk.post_bytes("/v1/versions", encode(file));
       if (const Version version = fetch_version(desk); version.file == file)
         return {{"result", "applied"}, {"version", version.number}, {"productions", json::array()}};
     } catch (const std::exception&) {  // It has yet to come back.
@@ -117,6 +119,8 @@ std::uint64_t print_outcome(const ShowFile& file, const json& answer) {
     fmt::print(
         "Unknown: the desk or the catalogue's routers did not answer in time. `framelock status` shows the "
         "version.\n");
+    if (file.approval.orders_catalogue)
+      fmt::print("An order needs two of the catalogue's routers. Start them, and give it again.\n");
     throw CLI::RuntimeError(1);
   }
   fmt::print("Applied as version {}.\n", answer["version"].dump());
@@ -126,38 +130,6 @@ std::uint64_t print_outcome(const ShowFile& file, const json& answer) {
   }
   std::fflush(stdout);
   return answer["version"];
-}
-
-/// `before` is null for a founding. A node that the file adds cannot have it until it is started.
-void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show, const Show* before) {
-  std::vector<std::string> behind;
-  std::vector<std::string> fresh;
-  const MonoTime deadline = real_platform().now() + kSpreadPatience;
-  do {
-    std::this_thread::sleep_for(300ms);
-    std::set<std::string> have_it;
-    try {
-      const json status = json::parse(desk.get("/v1/status?metric=show_version").body);
-      for (const json& node : status["nodes"]) {
-        if (node["version"].is_number() && node["version"] >= number) have_it.insert(node["name"]);
-      }
-    } catch (const std::exception&) {  // The desk may be restarting.
-    }
-    behind.clear();
-    fresh.clear();
-    for (const Id id : show.node_order) {
-      if (!have_it.contains(show.name_of(id)))
-        (before != nullptr && !before->nodes.contains(id) ? fresh : behind).push_back(show.name_of(id));
-    }
-  } while (!behind.empty() && real_platform().now() < deadline);
-
-  const std::size_t lacking = behind.size() + fresh.size();
-  if (lacking == 0) return fmt::print("All {} nodes have it.\n", show.nodes.size());
-  fmt::print("{} of {} nodes have it.\n", show.nodes.size() - lacking, show.nodes.size());
-  if (!behind.empty())
-    fmt::print("  These take it when they next reach a router: {}\n", fmt::join(behind, ", "));
-  if (!fresh.empty())
-    fmt::print("  These are new, and must join or be started: {}\n", fmt::join(fresh, ", "));
 }
 
 ShowKey require_key(const Show& show) {
@@ -200,6 +172,9 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   if (is_founded(show.secrets) || was_founded_elsewhere(desk, show, key))
     return found_another(options, show, key);
   check_stills(show, nullptr);
+  for (const auto& [id, still] : show.stills) {
+    if (const auto mistake = still.mistake_in_name()) throw InputError(*mistake);
+  }
   fmt::print("Founding \"{}\" as show {}, with {} nodes.\n", show.name, to_string(key.id), show.nodes.size());
   if (options.is_dry_run) return;
   desk.get("/v1/clock");  // The file is not noted until it can be sent, so that it can still be mended.
@@ -210,6 +185,7 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   if (answer["result"] == "refused") abandon_founding(show.secrets);
   const std::uint64_t number = print_outcome(first, answer);
   finish_founding(show.secrets);
+  note_version(show.secrets, {key.id, number, first});
   print_spread(desk, number, show, nullptr);
 }
 
@@ -258,14 +234,31 @@ std::vector<std::string> nodes_with_new_own_settings(const Change& change,
   return names;
 }
 
-void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
-  const Version in_force = fetch_version(desk);
+/// The desk's version. If the desk and the routers have lost theirs, an order goes by the folder's last.
+Version version_to_follow(const ApplyOptions& options, const DeskClient& desk, const Show& show, const ShowKey& key) try {
+  Version version = fetch_version(desk);
+  if (!options.is_dry_run) note_version(show.secrets, version);
+  return version;
+} catch (const InputError&) {
+  if (!options.is_order || !has_no_version(desk)) throw;
+  const std::optional<Version> last = last_known_version(options.file, show);
+  Version version = last ? *last : provisional_version(options.file, key.identity());
+  version.number = highest_version(desk, std::max<std::uint64_t>(version.number, 1));
+  check_stills(show, nullptr);
+  fmt::print("The desk has no version of the show, so this goes by what the folder knows.\n");
+  return version;
+}
+
+void change(ApplyOptions options, const DeskClient& desk, const Show& show, const ShowKey& key) {
+  Version in_force = version_to_follow(options, desk, show, key);
+  const std::uint64_t from = in_force.number;
   const Stranding stranding = find_stranding(
       desk, *read_show({.file = pack_show_without_stills(options.file, &in_force.file)}, {options.file}));
   const bool leaves_dead_hub = stranding.catalogue && !stranding.productions.empty();
   options.is_order |= options.force && leaves_dead_hub;
   if (in_force.proposed && !options.is_order)
     refuse({"another file is being applied"}, "Try again in a few seconds.\n");
+  if (options.is_order) in_force.number = version_to_outrank(desk, from);
   const auto prepare = [&](bool is_off_air) {
     ChangeOptions terms{.is_off_air = is_off_air,
                         .force = options.force,
@@ -310,7 +303,7 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
         "too, and restart the node",
         fmt::join(keepers, ", ")));
   }
-  fmt::print("From version {} (by {}), this file:\n  {}\n", in_force.number, in_force.file.approval.by,
+  fmt::print("From version {} (by {}), this file:\n  {}\n", from, in_force.file.approval.by,
              fmt::join(lines, "\n  "));
   if (!next.undone.empty()) {
     fmt::print("It was edited from an earlier version, and so undoes these:\n  {}\n",
@@ -320,7 +313,7 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
     refuse({"the file would undo later edits"},
            fmt::format("`framelock show` prints the file in force: make the change to that. To undo those "
                        "edits, add --edited-from {}.\n",
-                       in_force.number));
+                       from));
   }
   if (!bars.empty() && !options.restart)
     refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
@@ -329,6 +322,7 @@ void change(ApplyOptions options, const DeskClient& desk, const ShowKey& key) {
   if (options.is_dry_run) return;
   const std::uint64_t number = print_outcome(next.file, post_file(desk, next.file));
   mark_applied(options.file, next.file, key.id, number);
+  note_version(show.secrets, {key.id, number, next.file});
   for (const std::string& production : stranding.productions) {
     if (options.force) {
       order_start(desk, production, false);
@@ -343,7 +337,7 @@ void apply(const ApplyOptions& options, DeskClient desk) {
   const ShowPtr show = load_show(options.file);
   const ShowKey key = require_key(*show);
   desk.use_show_file(options.file);
-  options.is_new ? found(options, desk, *show, key) : change(options, desk, key);
+  options.is_new ? found(options, desk, *show, key) : change(options, desk, *show, key);
 }
 
 }  // namespace
@@ -351,10 +345,11 @@ void apply(const ApplyOptions& options, DeskClient desk) {
 void order_catalogue_if_it_waits(const DeskClient& desk) {
   if (!does_catalogue_wait(desk)) return;
   const ShowKey key = require_key(*load_show(desk.show_file()));
-  const Version version = fetch_version(desk);
+  Version version = fetch_version(desk);
   fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
              version.number);
-  const json answer = desk.post_bytes("/v1/versions", encode(prepare_order(version, key, this_user())));
+  version.number = version_to_outrank(desk, version.number);
+  const json answer = post_file(desk, prepare_order(version, key, this_user()));
   // If its routers do not answer, the production does not start either, and that names them.
   if (answer["result"] == "refused") refuse(answer["objections"], "");
 }
@@ -398,6 +393,10 @@ void add_show(CLI::App& app) {
     fmt::print(stderr, "Version {} of show {}, by {}.\n", version.number, to_string(version.show),
                version.file.approval.by);
     if (!is_confirmed) fail_unconfirmed();
+    try {
+      note_version(load_show(desk->show_file())->secrets, version);
+    } catch (const InputError&) {  // This is not the engineers' folder.
+    }
   });
 }
 

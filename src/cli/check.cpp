@@ -12,12 +12,14 @@
 #include "plan/needs_json.h"
 #include "rtp/stills.h"
 #include "schedule/sound_levels.h"
+#include "setup/founding.h"
+#include "setup/last_version.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 #include "show/sources.h"
-#include "show/version.h"
+#include "show/version_mark.h"
 
 namespace framelock {
 namespace {
@@ -208,16 +210,45 @@ void print_json(const Show& show, bool is_change, const Steps& steps, const Find
   fmt::print("{}\n", report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
+/// The defaults that `apply` would keep, if this folder knows them.
+Pins pins_in_force(const CheckOptions& options, std::vector<std::string>& warnings) {
+  ShowPtr plain;
+  try {
+    plain = load_show(options.file);
+  } catch (const InputError&) {
+    return {};  // It is said again.
+  }
+  const std::optional<Version> last = last_known_version(options.file, *plain);
+  const std::string text = read_text_file(options.file);
+  if (last ? marked_version(text, last->show) > last->number : is_founded(plain->secrets) || without_marks(text) != text) {
+    warnings.emplace_back("The running show keeps its routers, workers and ports as they were first chosen, so they may differ. "
+        "Run `framelock show` in the engineers' folder, and check there.");
+  }
+  if (!last) return {};
+  ShowFile kept{.pins = last->file.pins};
+  try {
+    const Version next{.file = pack_show_without_stills(options.file, &last->file)};
+    if (options.running_file.empty())
+      check_reload(*read_show(*last, {options.file}), *read_show(next, {options.file}), nullptr, real_platform().wall());
+  } catch (const InputError&) {
+    kept.pins.workers.clear();  // It needs --restart, which counts them afresh.
+  }
+  return kept.pins;
+}
+
 void check(const CheckOptions& options, DeskClient desk) {
+  std::vector<std::string> doubts;
+  const ShowFile in_force{.pins = pins_in_force(options, doubts)};
   std::optional<ShowFile> before;
-  if (!options.running_file.empty()) before = pack_show_without_stills(options.running_file, nullptr);
+  if (!options.running_file.empty()) before = pack_show_without_stills(options.running_file, &in_force);
   // Read as if it stood in the new file's place, so that relative paths mean the same in both.
   const ShowPtr running = before ? read_show({.file = *before}, {options.file}) : nullptr;
-  const ShowFile file = pack_show_without_stills(options.file, before ? &*before : nullptr, ask_system);
+  const ShowFile file = pack_show_without_stills(options.file, before ? &*before : &in_force, ask_system);
   // Nodes do without a name that has no address. This says where it is, and what is wrong with it.
   if (Hosts strict; !file.hosts.empty()) parse_pinned_show(file.text, options.file, &strict, file.pins);
   const ShowPtr show = read_show({.file = file}, {options.file});
   Findings findings = examine(*show);
+  std::ranges::copy(doubts, std::back_inserter(findings.warnings));
   check_first_delays(*show, running.get(), findings);
   const std::size_t bundles = check_bundles(*show, findings);
   for (const auto& [still, fault] : rtp::make_stills(*show).faults) findings.mistakes.push_back(fault);

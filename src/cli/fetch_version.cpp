@@ -35,32 +35,44 @@ Version checked_version(Version version, const Address& router, const ShowIdenti
 
 }  // namespace
 
+NodeRemoved::NodeRemoved(std::uint64_t by)
+    : InputError(fmt::format("version {} of the show has dropped this node", by)), version(by) {}
+
 Version fetch_version(const Address& router, const BundleFile& bundle, Duration patience) {
+  return fetch_version({router}, bundle, patience, 0, {});
+}
+
+Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience, std::uint64_t known, const std::stop_token& stop) {
   Session session = 0;
   std::memcpy(&session, draw_secret().data(), sizeof session);
-  JoinClient client(bundle.node, bundle.bundle, session);
-  const UdpSocket socket(Address{.v6 = router.v6}, {.gro = false});
+  JoinClient client(bundle.node, bundle.bundle, session, known);
+  const UdpSocket socket(Address{.v6 = routers.front().v6}, {.gro = false});
   ReceiveSpace space;
-  for (MonoTime heard = real_platform().now(); real_platform().now() - heard < patience;) {
+  for (MonoTime heard = real_platform().now(); real_platform().now() - heard < patience && !stop.stop_requested();) {
     const std::vector<Buffer> requests = client.requests();
-    for (const Buffer& request : requests) socket.send({kLan, router, request, request.size()});
+    for (const Address& router : routers) {
+ for (const Buffer& request : requests) socket.send({kLan, router, request, request.size()});
+}
     pollfd waiting{socket.fd(), POLLIN};
     for (std::size_t left = requests.size(); left > 0 && poll(&waiting, 1, kAskAgainMs) > 0;) {
       socket.receive(space, [&](const Batch& batch, Duration /*age*/) {
-        if (client.hear(batch.bytes)) heard = real_platform().now();
         left -= left > 0 ? 1 : 0;
+        if (!client.hear(batch.bytes)) return;
+ heard = real_platform().now();
+ if (routers.size() > 1) routers = {batch.peer};
       });
     }
+    if (client.removed_by() != 0) throw NodeRemoved(client.removed_by());
     if (client.is_unfounded())
-      throw InputError(router.to_string() +
-                       " has no version of the show yet; `framelock apply --new` founds it");
+      throw InputError(routers.front().to_string() +
+                       " has no version of the show yet; `framelock status` says what it needs");
     if (std::optional<Version> version = client.version())
-      return checked_version(*std::move(version), router, bundle.show);
+      return checked_version(*std::move(version), routers.front(), bundle.show);
   }
   throw InputError(
       fmt::format("{} does not answer; it must be the address of a router, whose version of the show has "
                   "this bundle's node",
-                  router.to_string()));
+                  routers.front().to_string()));
 }
 
 }  // namespace framelock

@@ -1,12 +1,23 @@
 #pragma once
 
+#include <stop_token>
+
 #include "show/bundle_file.h"
+#include "show/input_error.h"
 #include "show/version.h"
 
 namespace framelock {
 
+/// The show has dropped the bundle's node.
+struct NodeRemoved : InputError {
+  explicit NodeRemoved(std::uint64_t by);
+  std::uint64_t version;
+};
+
 /// Gets a router's version without a link to it. Throws an InputError if the router is silent for `patience`,
 /// or if the version is not one that the bundle's key has signed.
 Version fetch_version(const Address& router, const BundleFile& bundle, Duration patience);
+/// Likewise, from the first of these that has a newer version than `known`. They are all IPv4, or all IPv6.
+Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience, std::uint64_t known, const std::stop_token& stop);
 
 }  // namespace framelock

@@ -5,14 +5,13 @@
 #include <CLI/Error.hpp>
 #include <future>
 
-#include "cli/fetch_version.h"
 #include "cli/reload.h"
+#include "cli/version_search.h"
 #include "io/metrics_server.h"
 #include "io/side_thread.h"
 #include "node/versions.h"
 #include "proxy/content_monitor.h"
 #include "router/router.h"
-#include "show/address_kind.h"
 #include "show/input_error.h"
 #include "show/secrets.h"
 
@@ -21,9 +20,6 @@ namespace {
 
 /// Nodes may start in any order, so one that has no version says nothing of it at first.
 constexpr Duration kFirstVersionPatience = 5s;
-
-/// For a router that is asked for its version without a link.
-constexpr Duration kLookPatience = 600ms;
 
 /// A router waits this long for an edit to be applied at its start. Nothing on air may need the catalogue.
 constexpr Duration kEditPatience = 8s;
@@ -80,7 +76,8 @@ NodeProcess::NodeProcess(NodeShow& show, const drill::Instruments& instruments, 
 }
 
 NodeSetup NodeProcess::setup(Records& records) {
-  return {show_.show(), config_.id, keyring_, host_, records, load_identity(*show_.show(), config_).key};
+  identity_ = load_identity(*show_.show(), config_);
+  return {show_.show(), config_.id, keyring_, host_, records, identity_.key};
 }
 
 NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rtp::Service*> services) {
@@ -134,6 +131,7 @@ NodeShow::Step NodeProcess::serve(Node& node) {
   tell_up();
   ask_catalogue(node);
   prepare(*show_.show());
+  VersionSearch search(show_, node);
   for (bool awaits_edit = true;;) {
     if (!show_.is_edit_pending() && std::exchange(awaits_edit, false))
       node.post([&node](MonoTime now) { node.versions().edit_awaited_until = now; });
@@ -152,9 +150,8 @@ NodeShow::Step NodeProcess::serve(Node& node) {
     if (signal == SIGHUP && step != Step::kNone) kill(getpid(), SIGHUP);  // The next run has it.
     if (signal == SIGHUP && step == Step::kNone) step = reread(node);
     if (step == Step::kNone) step = follow_names(node);
-    if (step == Step::kNone && !node.version() && platform().now() - started > kFirstVersionPatience)
-      step = look_for_own_address();
     if (step != Step::kNone) return step;
+    search.poll(platform().now(), identity_);
     ask_catalogue(node);
   }
 }
@@ -179,30 +176,6 @@ NodeShow::Step NodeProcess::reread(Node& node) {
   if (step == Step::kReload) use_show(node);
   if (!reload_bundle(node)) return Step::kStartAfresh;
   return step == Step::kReload ? Step::kNone : step;
-}
-
-NodeShow::Step NodeProcess::look_for_own_address() try {
-  std::vector<Address> routers;
-  for (const auto& [id, peer] : show_.show()->nodes) {
-    if (peer.role != Role::kRouter || id == config_.id) continue;
-    for (std::size_t path = peer.site == config_.site ? kLan : kLan + 1; path < peer.paths.size(); ++path) {
-      if (!is_stand_in(peer.paths[path].address)) routers.push_back(peer.paths[path].address);
-    }
-  }
-  if (routers.empty() || show_.other_show()) return Step::kNone;
-  BundleFile bundle = load_bundle_file(*show_.show(), config_);
-  bundle.node = config_.id;
-  const Version version = fetch_version(routers[looks_++ % routers.size()], bundle, kLookPatience);
-  const ShowPtr show = read_show(version, {show_.own_file().path()});
-  const NodeConfig* const self = lookup(show->nodes, config_.id);
-  if (self == nullptr ||
-      std::ranges::equal(self->paths, config_.paths, {}, &Endpoint::address, &Endpoint::address))
-    return Step::kNone;  // Its links bring it the version.
-  show_.take(version);
-  return Step::kRestart;
-} catch (const std::runtime_error& error) {
-  spdlog::debug("{}", error.what());
-  return Step::kNone;
 }
 
 NodeShow::Step NodeProcess::follow_names(Node& node) {
@@ -252,6 +225,7 @@ bool NodeProcess::reload_bundle(Node& node) try {
   }
   keyring_.replace(load_next_bundle(show, show_.self(), keyring_.bundle()));
   node.post([&node, identity](MonoTime /*now*/) { node.versions().show_key = identity.key; });
+  identity_ = identity;
   bundle_refusal_.publish({});
   return true;
 } catch (const InputError& error) {

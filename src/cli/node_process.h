@@ -38,8 +38,6 @@ class NodeProcess {
   Step serve(Node& node);
   Step reread(Node& node);
   Step take_version(Node& node, const Version& version);
-  /// For a node that has no version, and whose copy of the file may give it an address that it has left.
-  Step look_for_own_address();
   Step follow_names(Node& node);
   void use_show(Node& node);
   void ask_catalogue(Node& node);
@@ -56,7 +54,7 @@ class NodeProcess {
   NodeConfig config_;
   Keyring keyring_;
   ProcessHost host_;
-  std::size_t looks_ = 0;  ///< For its own address. Each asks another router.
+  ShowIdentity identity_;  ///< As the bundle in use has it.
   std::vector<rtp::Service*> services_;
   std::optional<nmos::Server> nmos_;
   Mailbox<std::exception_ptr> failures_;

@@ -16,13 +16,13 @@ constexpr Duration kBetweenLooks = 250ms;
 /// For an order that is obeyed at its last repeat.
 constexpr Duration kTimeToGoLive = 2s;
 
-/// The nodes that do not answer, and the production's own alarms.
+/// The nodes that do not answer or have no version, and the production's own alarms.
 std::set<std::string> obstacles(const json& status, const std::string& production) {
   std::set<std::string> found;
   for (const json& alarm : status.at("alarms")) {
     if (alarm.at("kind") == "node_silent") {
       found.insert(fmt::format("{} does not answer.", alarm.at("node").get<std::string>()));
-    } else if (alarm.at("subject") == production) {
+    } else if (alarm.at("subject") == production || alarm.at("kind") == "no_version") {
       found.insert(alarm.at("text").get<std::string>());
     }
   }

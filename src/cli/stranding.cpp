@@ -16,6 +16,7 @@ using nlohmann::json;
 constexpr Duration kCataloguePatience = 8s;
 
 struct Roll {
+  std::set<std::string> known;
   std::set<std::string> answering;
   std::map<std::string, std::set<std::string>> silent_seats;  ///< By schedule.
   std::map<std::string, std::set<std::string>> answering_seats;
@@ -25,6 +26,7 @@ Roll call_roll(const DeskClient& desk) {
   const json status = json::parse(desk.get("/v1/status?metric=seat").body);
   Roll roll;
   for (const json& node : status.at("nodes")) {
+    roll.known.insert(node.at("name"));
     if (node.at("up") == true) roll.answering.insert(node.at("name"));
   }
   for (const json& node : status.at("nodes")) {
@@ -71,6 +73,9 @@ bool does_catalogue_wait(const DeskClient& desk) {
 Stranding find_stranding(const DeskClient& desk, const Show& next) {
   Roll roll = call_roll(desk);
   const auto answers = [&](Id router) { return roll.answering.contains(next.name_of(router)); };
+  // The desk cannot hear a router that the file adds, until it has the file.
+  const auto is_new = [&](Id router) { return !roll.known.contains(next.name_of(router)); };
+  const auto may_answer = [&](Id router) { return answers(router) || is_new(router); };
   Stranding stranding;
   std::vector<Id> others;
   for (const Id id : next.production_order) {
@@ -82,7 +87,7 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
     std::erase_if(removed, [&](const std::string& name) {
       return lookup_named(next.nodes, name) != nullptr || next.nodes.contains(id_of(name));
     });
-    if (silent.size() + removed.size() < 2 || std::ranges::count_if(production.wanted, answers) < 2) continue;
+    if (silent.size() + removed.size() < 2 || std::ranges::count_if(production.wanted, may_answer) < 2) continue;
     stranding.productions.push_back(production.name);
     stranding.losses.push_back(describe_loss(production.name, silent, removed));
   }
@@ -100,6 +105,12 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
   for (const Id other : others) {
     auto* const dead = std::ranges::find_if_not(routers, answers);
     if (dead != routers.end() && !is_among(routers, other)) *dead = other;
+  }
+  for (const auto& [id, production] : next.productions) {
+    for (const Id other : production.wanted) {
+      auto* const dead = std::ranges::find_if_not(routers, may_answer);
+      if (dead != routers.end() && is_new(other) && !is_among(routers, other)) *dead = other;
+    }
   }
   return stranding;
 }

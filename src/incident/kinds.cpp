@@ -105,7 +105,7 @@ constexpr auto kKinds = std::to_array<Kind>({
     {"nmos_registry", kSetup, kWitness, kNotice, "The NMOS registry is not up to date with {}",
      "Start the registry, or correct `nmos.registry`."},
     {"no_version", kShowFile, kWitness, kAtRisk, "There is no version of the show at {}",
-     "Start the routers, and found a new show with `framelock apply --new`."},
+     "Start the routers and a desk, and then do as the alarm says."},
     {"other_show", kSetup, kSubject, kAtRisk, "{} belongs to another show",
      "Give it this show's bundle, and at a router run `framelock reset`."},
     {"show_refused", kShowFile, kWitness, kNotice, "The new show file is refused at {}",

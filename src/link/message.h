@@ -41,8 +41,8 @@ enum class Topic : std::uint8_t {
   kTally,            ///< Router to venue.
   kReachRequest,     ///< Desk to router or venue.
   kReach,            ///< Router or venue to desk.
-  kVersionRequest,   ///< Any node to router.
-  kVersion,          ///< Router to any node.
+  kVersionRequest,   ///< Any node to router or desk.
+  kVersion,          ///< The way back.
   kPartRequest,      ///< Any node to router, or the catalogue's router to one that applies a file.
   kPart,             ///< The way back.
   kApply,            ///< Any node to the catalogue's router.

@@ -31,6 +31,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kAsRun:
     case Topic::kTokens:
     case Topic::kPages:
+    case Topic::kVersion:
       return role == Role::kDesk || role == Role::kRouter;
     case Topic::kStatusRequest:
     case Topic::kAirRequest:
@@ -49,7 +50,6 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kLease:
     case Topic::kTwinNews:
     case Topic::kTally:
-    case Topic::kVersion:
     case Topic::kApplyAnswer:
     case Topic::kAdoption:
     case Topic::kFoundingAnswer:

@@ -17,6 +17,7 @@ constexpr std::uint64_t kMostBytes = 1 << 30;
 struct Request {
   std::uint64_t offset = 0;
   Buffer padding;
+  std::uint64_t known = 0;  ///< As in JoinClient.
 };
 
 struct Piece {
@@ -25,6 +26,7 @@ struct Piece {
   std::uint64_t whole_bytes = 0;
   std::uint64_t offset = 0;
   Buffer bytes;
+  bool is_removed = false;  ///< That version has dropped the asker, which gets none of it.
 };
 
 /// No node has this id, so no link shares these keys.
@@ -51,24 +53,27 @@ std::optional<Buffer> JoinServer::answer(const Show& show, const std::shared_ptr
                                          Bytes request) {
   const auto header = read_control_header(request);
   const NodeConfig* const asker = header ? lookup(show.nodes, header->sender) : nullptr;
-  const auto asked =
-      asker != nullptr ? open<Request>(keyring_, asker->key(), *header, request) : std::nullopt;
+  const KeyId* const departed = header && version ? lookup(version->file.pins.departed, header->sender) : nullptr;
+  if (asker == nullptr && departed == nullptr) return std::nullopt;
+  const KeyId key = departed != nullptr ? *departed : asker->key();
+  const auto asked = open<Request>(keyring_, key, *header, request);
   if (!asked || asked->padding.size() < kPaddingBytes) return std::nullopt;
+  const auto send = [&](const Piece& piece) { return seal(keyring_, key, {self_, session_, ++counter_}, piece); };
+  if (departed != nullptr) return send({.asker = header->session, .number = version->number, .is_removed = true});
+  if (asked->known != 0 && (!version || version->number <= asked->known)) return std::nullopt;
   if (version && std::exchange(encoded_number_, version->number) != version->number)
     encoded_ = encode(*version);
 
   const Bytes rest = Bytes(encoded_).subspan(std::min<std::uint64_t>(asked->offset, encoded_.size()));
   const Bytes bytes = rest.first(std::min(rest.size(), kPieceBytes));
-  const Piece piece{
-      header->session, encoded_number_, encoded_.size(), asked->offset, {bytes.begin(), bytes.end()}};
-  return seal(keyring_, asker->key(), {self_, session_, ++counter_}, piece);
+  return send({header->session, encoded_number_, encoded_.size(), asked->offset, {bytes.begin(), bytes.end()}});
 }
 
 std::vector<Buffer> JoinClient::requests() {
   std::vector<Buffer> packets;
   for (auto offset = missing_.begin(); offset != missing_.end() && packets.size() < kMostRequests; ++offset) {
     packets.push_back(seal(keyring_, keyring_.key(), {self_, session_, ++counter_},
-                           Request{*offset, Buffer(kPaddingBytes)}));
+                           Request{*offset, Buffer(kPaddingBytes), known_}));
   }
   return packets;
 }
@@ -78,6 +83,10 @@ bool JoinClient::hear(Bytes packet) {
   const auto piece = header ? open<Piece>(keyring_, keyring_.key(), *header, packet) : std::nullopt;
   if (!piece || piece->asker != session_ || piece->number < number_ || piece->whole_bytes > kMostBytes)
     return false;
+  if (piece->is_removed) {
+    removed_by_ = piece->number;
+    return true;
+  }
   if (piece->number != number_) {
     number_ = piece->number;
     bytes_.assign(piece->whole_bytes, 0);

@@ -19,7 +19,7 @@ class JoinServer {
   JoinServer(Id self, Keyring keyring, Session session)
       : self_(self), keyring_(std::move(keyring)), session_(session) {}
 
-  /// Empty unless the request is from a node of the show. The answer is no longer than the request, so one
+  /// Empty unless the request is from a node of the show, or one that it had. The answer is no longer than the request, so one
   /// that is replayed from a false address gains its sender nothing. `version` may be null.
   std::optional<Buffer> answer(const Show& show, const std::shared_ptr<const Version>& version,
                                Bytes request);
@@ -35,8 +35,9 @@ class JoinServer {
 
 class JoinClient {
  public:
-  JoinClient(Id self, const Bundle& bundle, Session session)
-      : self_(self), keyring_(bundle), session_(session) {}
+  /// A router that has nothing newer than `known` does not answer, unless that is zero.
+  JoinClient(Id self, const Bundle& bundle, Session session, std::uint64_t known = 0)
+      : self_(self), keyring_(bundle), session_(session), known_(known) {}
 
   /// For the first pieces that are missing.
   std::vector<Buffer> requests();
@@ -46,11 +47,15 @@ class JoinClient {
   std::optional<Version> version() const;
   /// The router has answered that it has no version.
   bool is_unfounded() const { return number_ == 0; }
+  /// The router's version, if the show has dropped this node. Otherwise zero.
+  std::uint64_t removed_by() const { return removed_by_; }
 
  private:
   Id self_;
   Keyring keyring_;
   Session session_;
+  std::uint64_t known_;
+  std::uint64_t removed_by_ = 0;
   std::uint64_t counter_ = 0;
   std::optional<std::uint64_t> number_;
   Buffer bytes_;

@@ -122,7 +122,8 @@ struct Node::Parts final : Mesh::Owner {
   }
 
   void hear_of_newer_version(const NodeConfig& peer) override {
-    if (peer.role == Role::kRouter) versions.hear_of_newer(peer.id);
+    // Numbers are not signed, so a gateway's or a receiver's word is not enough.
+    if (peer.role == Role::kRouter || peer.role == Role::kDesk) versions.hear_of_newer(peer.id);
   }
 
   void hear_of_seats(MonoTime now, const NodeConfig& peer, std::uint32_t digest) override {

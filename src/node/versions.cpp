@@ -62,6 +62,12 @@ void Versions::take(MonoTime now, const VersionListing& listing) {
   ask_at_ = now;
 }
 
+void Versions::offer(MonoTime now, const VersionListing& listing, Parts parts) {
+  if (!is_credible(listing)) return;
+  parts_.shelf().put(parts);
+  take(now, listing);
+}
+
 bool Versions::on_message(MonoTime now, const Message& message) {
   if (message.topic == Topic::kVersionRequest) {
     if (newest_.number != 0) node_.send(now, message.from, Topic::kVersion, newest_);
@@ -114,13 +120,13 @@ MonoTime Versions::copy(MonoTime now) {
   return ask_at_ = now + 2 * node_.link(now, *source).delay + kAskAgainAfter;
 }
 
-/// The nearest first, and then each of the others in turn.
+/// The nearest router first, and then each of the others in turn.
 std::optional<Id> Versions::choose_source(MonoTime now) {
   std::erase_if(ahead_, [&](Id router) { return node_.link(now, router).versions.held <= newest_.number; });
   if (ahead_.empty()) return std::nullopt;
   if (std::ranges::includes(tried_, ahead_)) tried_.clear();
-  const Id source = std::ranges::min(ahead_, {}, [&](Id router) {
-    return std::pair(tried_.contains(router), node_.link(now, router).delay);
+  const Id source = std::ranges::min(ahead_, {}, [&](Id peer) {
+    return std::tuple(tried_.contains(peer), node_.show().nodes.at(peer).role != Role::kRouter, node_.link(now, peer).delay);
   });
   tried_.insert(source);
   return source;

@@ -51,10 +51,12 @@ class Versions {
   const VersionListing& newest() const { return newest_; }
   /// Saves and then publishes a version that is newer than the newest, and whose parts are on the shelf.
   void take(MonoTime now, const VersionListing& listing);
+  /// Likewise for one that has come by another way than a link, if a catalogue can have made it.
+  void offer(MonoTime now, const VersionListing& listing, Parts parts);
   PartExchange& parts() { return parts_; }
 
-  /// That router's probes tell of a newer version.
-  void hear_of_newer(Id router) { ahead_.insert(router); }
+  /// That router's or desk's probes tell of a newer version.
+  void hear_of_newer(Id peer) { ahead_.insert(peer); }
   /// Takes Topic::kVersionRequest and kVersion. False for a message that does not decode, or a version that
   /// no catalogue can have made.
   bool on_message(MonoTime now, const Message& message);

@@ -205,15 +205,9 @@ void examine_capacities(const Show& show, Findings& findings) {
   }
 }
 
-/// A still is named after its file, and a + parts the layers of a take.
 void examine_stills(const Show& show, Findings& findings) {
   for (const auto& [id, still] : show.stills) {
-    std::string shown = still.name;
-    std::ranges::replace_if(
-        shown, [](unsigned char byte) { return byte < ' ' || byte == 0x7f; }, '?');
-    if (shown != still.name || shown.find_first_of(",+*") != std::string::npos)
-      findings.mistakes.push_back(
-          shown + ": the names of stills may not have , + * or control characters; rename its file");
+    if (const auto mistake = still.mistake_in_name()) findings.mistakes.push_back(*mistake);
   }
 }
 

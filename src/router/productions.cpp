@@ -81,6 +81,12 @@ bool Productions::takes_part(MonoTime now, Id schedule) {
          calls_.is_called(now, schedule);
 }
 
+bool Productions::finds_backup(Id production) {
+  if (!looked_up_.insert(production).second) return false;
+  const schedule::Stored stored = store_.load(production);
+  return stored.is_copy || stored.papers.is_backup;
+}
+
 void Productions::add_members(MonoTime now) {
   if (node_.show().version == 0) return;
   if (!keeper_ && takes_part(now, catalogue::kId) && node_.versions().newest().number != 0) {
@@ -89,7 +95,8 @@ void Productions::add_members(MonoTime now) {
     keeper_->member().on_show(now);
   }
   for (const auto& [id, production] : node_.show().productions) {
-    if (members_.contains(id) || !takes_part(now, id)) continue;
+    // A backup is offered to whichever routers the production has moved to since.
+    if (members_.contains(id) || !(takes_part(now, id) || finds_backup(id))) continue;
     const auto& member = members_[id] =
         std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id);
     member->on_show(now);
@@ -104,7 +111,7 @@ void Productions::drop_idle_members(MonoTime now) {
   const auto is_busy = [](auto& member) { return member.is_saving() || member.usher().has_joined(); };
   if (keeper_ && !takes_part(now, catalogue::kId) && !is_busy(keeper_->member())) keeper_.reset();
   std::erase_if(members_, [&](const auto& member) {
-    if (takes_part(now, member.first) || is_busy(*member.second)) return false;
+    if (takes_part(now, member.first) || is_busy(*member.second) || member.second->usher().holds_backup()) return false;
     cut_lists_.erase(member.first);
     return changed_ = true;
   });

@@ -47,6 +47,8 @@ class Productions {
   /// Whether this router has a seat there, is to have one, or has been called.
   bool takes_part(MonoTime now, Id schedule);
   void add_members(MonoTime now);
+  /// Only the first time that it is asked.
+  bool finds_backup(Id production);
   void drop_idle_members(MonoTime now);
   std::size_t slot_bytes() const;
   void poll_member(MonoTime now, Id id, ProductionMember& member);
@@ -61,6 +63,7 @@ class Productions {
   schedule::Store& store_;
   AsRunLog as_run_;
   SeatCalls calls_{node_};
+  std::set<Id> looked_up_;  ///< The productions of which the store has been searched for a backup.
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
   std::unique_ptr<CatalogueFounder> founder_;
   std::unique_ptr<CatalogueKeeper> keeper_;  ///< If it takes part in the catalogue.

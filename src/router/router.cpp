@@ -63,12 +63,8 @@ Router::Router(NodeSetup setup, schedule::Store& store)
   shared_.publish({shared_show()});
 }
 
-void Router::set_stills(Stills stills) {
-  const auto last = shared_.stills.get();
-  stills.earlier =
-      last->file == stills.file
-          ? last->earlier
-          : std::make_shared<const Stills>(Stills{.pictures = last->pictures, .file = last->file});
+void Router::set_stills(Stills stills, MonoTime now) {
+  stills.follow(*shared_.stills.get(), now);
   shared_.stills.publish(std::move(stills));
 }
 

@@ -32,7 +32,7 @@ class Router final : public Node, private CameraOutlook {
 
   // Any thread may call these.
 
-  void set_stills(Stills stills);
+  void set_stills(Stills stills, MonoTime now = {});
   std::shared_ptr<const Stills> stills() const override { return shared_.stills.get(); }
   std::set<Id> sources_on_air() const { return framelock::sources_on_air(*shared_.ticks.get()); }
 

@@ -15,11 +15,22 @@ struct Stills {
   /// The router has just started, and is making them. It chooses fallbacks as if it had them, like its peers.
   bool are_to_come = false;
   std::uint64_t file = 0;  ///< The Show::digest that they were made for.
-  /// Those of the file before, which stay on air until the frame at which this one takes over.
-  std::shared_ptr<const Stills> earlier;
+  /// Those of the files before, oldest first. Each stays on air until the frame at which the next takes over.
+  std::vector<std::shared_ptr<const Stills>> earlier;
+  MonoTime replaced_at;  ///< Of one of those.
 
   const Stills& of(std::uint64_t wanted) const {
-    return earlier && earlier->file == wanted ? *earlier : *this;
+    const auto found = std::ranges::find(earlier, wanted, &Stills::file);
+    return found != earlier.end() ? **found : *this;
+  }
+
+  /// Takes the place of `last`, and keeps all that may yet be aired.
+  void follow(const Stills& last, MonoTime now) {
+    earlier = last.earlier;
+    if (last.file == file) return;
+    constexpr Duration kAdoptedWithin = 10s;
+    std::erase_if(earlier, [&](const auto& each) { return each->file == file || each->replaced_at < now - kMaxDelay - kAdoptedWithin; });
+    earlier.push_back(std::make_shared<const Stills>(Stills{.pictures = last.pictures, .file = last.file, .replaced_at = now}));
   }
 
   bool has(const Output& output, Id still) const {

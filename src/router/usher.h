@@ -41,6 +41,7 @@ class Usher {
   bool is_running(MonoTime now) const { return ran_at_ > now - 1s - 2 * rate_.period(); }
   /// It may be so though the node knows of other seats, until the two generations have met.
   bool has_joined() const { return member_.joined(); }
+  bool holds_backup() const { return member_.holds_backup(); }
   MonoTime ran_at() const { return ran_at_; }
   /// Two of the seats' routers have long been out of reach, and the file wants others that are here.
   bool is_stranded(MonoTime now) const;

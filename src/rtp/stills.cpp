@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <future>
+
 #include "media/packet.h"
 #include "rtp/black.h"
 #include "rtp/fields.h"
@@ -14,6 +16,8 @@
 
 namespace framelock::rtp {
 namespace {
+
+constexpr std::ptrdiff_t kMostSideBySide = 8;
 
 /// It is sent as it stands, for decoders that take only what one encoder makes.
 Buffer checked_codestream(Buffer file, const VideoFormat& format) {
@@ -104,11 +108,26 @@ Stills make_stills(const Show& show, const Stills& before, const StillsWanted& w
   Stills stills{.file = show.digest};
   for (std::vector<PictureToMake> left = pictures_of(show); !left.empty();) {
     const std::set<Id> soonest = wanted.soonest();
-    const auto next = std::ranges::max_element(left, {}, [&](const PictureToMake& picture) {
-      return std::pair(soonest.contains(picture.still->id), picture.is_fallback);
+    const auto is_on_air = [&](const PictureToMake& picture) { return soonest.contains(picture.still->id); };
+    std::ranges::stable_sort(left, std::greater(), [&](const PictureToMake& picture) {
+      return std::pair(is_on_air(picture), picture.is_fallback);
     });
-    make(show, *next, before, stills);
-    left.erase(next);
+    // Outputs are waiting for those on air, so they are made side by side.
+    const auto count = std::clamp<std::ptrdiff_t>(std::ranges::count_if(left, is_on_air), 1, kMostSideBySide);
+    std::vector<std::future<Stills>> jobs;
+    for (const PictureToMake& picture : std::span(left).first(count)) {
+      jobs.push_back(std::async([&show, &picture, &before] {
+        Stills made;
+        make(show, picture, before, made);
+        return made;
+      }));
+    }
+    for (std::future<Stills>& job : jobs) {
+      Stills made = job.get();
+      stills.pictures.merge(made.pictures);
+      stills.faults.merge(made.faults);
+    }
+    left.erase(left.begin(), left.begin() + count);
     wanted.take(stills);
   }
   return stills;

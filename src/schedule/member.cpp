@@ -18,6 +18,7 @@ Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> rest
       ledger_(std::move(restored).value_or(Ledger{})),
       life_{.process = setup_.draw()} {
   if (found_damage_ || disk.is_copy) papers_.drop_tickets();
+  is_fresh_copy_ = disk.is_copy && ledger_.generation != Generation{};
   if (papers_.unseated_since == kNoLife) papers_.unseated_since = life_;
   papers_.note = std::max(papers_.note, ledger_.point());
 }

@@ -95,6 +95,7 @@ class Member {
   }
 
   Id production() const { return setup_.production; }
+  bool holds_backup() const { return is_fresh_copy_ || papers_.is_backup; }
   const Papers& papers() const { return papers_; }
   Life life() const { return life_; }
   const Ledger& ledger() const { return ledger_; }
@@ -216,6 +217,7 @@ class Member {
   Founding founding_;
   Applicant applicant_;
   std::optional<MonoTime> starting_since_;
+  bool is_fresh_copy_ = false;  ///< Until it has been judged whether that is a backup.
   bool has_left_ = false;  ///< As in Starting, like the next.
   std::vector<Milestone> desks_answered_;
   Life last_partner_;  ///< It has left to start with that process, whose router and it had outlasted the

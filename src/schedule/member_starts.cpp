@@ -74,7 +74,11 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   closing_ = may_found(now, conditions) ? std::optional(conditions.closed_by(now)) : std::nullopt;
   const bool has_saved_its_leaving =
       papers_.ticket != kNoTicket && !seats().place_of(papers_.ticket) && !seats().place_of(setup_.node);
-  has_left_ = conditions.has_left || has_saved_its_leaving;
+  // A copy of a store that had left already is no backup. What its router learns afterwards says nothing of it.
+  if (std::exchange(is_fresh_copy_, false) && !conditions.has_left) papers_.is_backup = true;
+  if (std::ranges::any_of(callers_.current(), [&](const Caller* each) { return callers_.is_running(*each); }))
+    papers_.is_backup = false;
+  has_left_ = !papers_.is_backup && (conditions.has_left || has_saved_its_leaving);
   desks_answered_.assign(conditions.desks.answered.begin(), conditions.desks.answered.end());
   if (founding_.proposal() == nullptr) {
     if (auto ledger = applicant_.poll(standing(now), callers_))
@@ -104,6 +108,7 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
   first_ = seats()[self_].first;
   papers_.ticket = seats()[self_].ticket;
   papers_.unseated_since = kNoLife;
+  papers_.is_backup = false;
   papers_.number = std::max(papers_.number, ledger_.generation.number);
   papers_.era = std::max(papers_.era, ledger_.generation.era);
   // It has yielded, or has heard from one that has.

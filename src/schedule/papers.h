@@ -58,6 +58,8 @@ struct Papers {
   PerMember<SeenSave> seen{};
   /// This store has taken no seat since that life began. The save that brings a ticket clears it.
   Life unseated_since;
+  /// A person has put its ledger back, and the schedule has not been seen to run since.
+  bool is_backup = false;
 
   /// For a store that is damaged, or was copied from elsewhere.
   void drop_tickets() {

@@ -23,6 +23,10 @@ void save(Records& records, const Version& version) {
   if (version.number > 0) records.put(std::string(kVersionRecord), encode(version), {});
 }
 
+[[noreturn]] void stop_as_removed(const std::string& name, std::uint64_t version) {
+  throw InputError(fmt::format("{} is not in version {} of the show, and so it stops", name, version));
+}
+
 bool has_moved(const NodeConfig& was, const NodeConfig& node) {
   return !std::ranges::equal(was.paths, node.paths, {}, &Endpoint::address, &Endpoint::address);
 }
@@ -160,11 +164,15 @@ NodeShow::Step NodeShow::take(Version version) {
   read_own_file(is_first);
   ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
   if (!next->nodes.contains(home_.node()))
-    throw InputError(
-        fmt::format("{} is not in version {} of the show, and so it stops", name, version_.number));
+stop_as_removed(name, version_.number);
   if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
+}
+
+void NodeShow::leave(std::uint64_t version) {
+  records_.put(std::string(kVersionRecord), std::nullopt, {});
+  stop_as_removed(self().name, version);
 }
 
 void NodeShow::read_own_file(bool is_first_version) {
@@ -264,10 +272,9 @@ std::vector<Alarm> NodeShow::alarms(bool is_late) const {
                              show_->name_of(show_->catalogue[2])));
   } else if (version_.number == 0 && is_late) {
     status.alarm("no_version", name,
-                 "No router has given it a version of the show. If the routers have moved, `framelock join` "
-                 "fetches it. "
-                 "If all their disks are lost, `framelock start` brings the show back. Only a show that has "
-                 "never run is founded, by `framelock apply --new`.");
+                 "No router or desk has given it a version of the show. If they have moved, `framelock join` "
+                 "fetches it. If all their disks are lost, `framelock apply --force --start-catalogue` and then "
+                 "`framelock start` bring the show back. A show that has never run has yet to be founded.");
   }
   for (const std::string& host : is_late ? hosts_.unknown() : std::vector<std::string>())
     status.alarm("name_unknown", host,

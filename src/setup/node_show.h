@@ -53,6 +53,8 @@ class NodeShow {
 
   /// The node has fetched a newer version. Throws an InputError if that no longer has the node.
   Step take(Version version);
+  /// A router has said that this later version lacks the node. Throws an InputError.
+  [[noreturn]] void leave(std::uint64_t version);
   /// Someone has asked for a reload. `is_cut_off` says that no other router answers.
   Step reread(bool is_cut_off = false);
   /// Follows host names that have moved, but not away from a peer that `answers` at its present address, nor

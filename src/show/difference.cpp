@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "show/digest.h"
 #include "show/setting.h"
 
 namespace framelock {
@@ -86,6 +87,28 @@ void compare_routers(std::string_view what, const Show& from, const std::array<I
   }
 }
 
+/// A router that comes or goes has been named already.
+void compare_timekeepers(const Show& from, const Show& to, Lines& lines) {
+  std::set<std::string> names;
+  bool has_changed = false;
+  for (const auto& [id, node] : to.nodes) {
+    if (node.timekeeper) names.insert(node.name);
+    has_changed |= from.nodes.contains(id) && from.nodes.at(id).timekeeper != node.timekeeper;
+  }
+  if (has_changed) lines.push_back("makes the timekeepers " + list_of(names));
+}
+
+/// For two files that have the same settings.
+void compare_orders(const Show& from, const Show& to, Lines& lines) {
+  if (digest_of(from) == digest_of(to)) return;
+  lines.emplace_back("changes the order in which things are listed");
+  std::set<std::string> names;
+  for (const auto& [id, output] : to.outputs) {
+    if (from.outputs.at(id).initial != output.initial) names.insert(output.name);
+  }
+  if (!names.empty()) lines.push_back("changes the initial cameras of " + list_of(names));
+}
+
 /// A whole venue, hub or production that comes or goes has been named already.
 void compare_settings(const FlatSettings& from, const FlatSettings& to, Lines& lines) {
   const auto is_named_already = [](const std::vector<std::string>& key, const FlatSettings& other) {
@@ -125,10 +148,15 @@ Lines describe_difference(const ShowFile& from_file, const Show& from, const Sho
     compare_things(after[kind].first, before[kind].second, after[kind].second, lines);
 
   for (const Id id : to.production_order) {
-    if (const Production* was = lookup(from.productions, id))
-      compare_routers(was->name, from, was->routers, to, to.productions.at(id).routers, lines);
+    const Production* const was = lookup(from.productions, id);
+    if (was == nullptr) continue;
+    const Production& production = to.productions.at(id);
+    if (was->hub != production.hub && to_file.pins.hubs.contains(id))
+      lines.push_back(fmt::format("moves the home of {} from {} to {}", was->name, from.name_of(was->hub), to.name_of(production.hub)));
+    compare_routers(was->name, from, was->routers, to, production.routers, lines);
   }
   compare_routers("the catalogue", from, from.catalogue, to, to.catalogue, lines);
+  compare_timekeepers(from, to, lines);
   for (const Id id : to.node_order) {
     const NodeConfig& node = to.nodes.at(id);
     if (const NodeConfig* was = lookup(from.nodes, id); was != nullptr && was->workers != node.workers)
@@ -144,6 +172,7 @@ Lines describe_difference(const ShowFile& from_file, const Show& from, const Sho
       lines.push_back(fmt::format("finds {} at {}, and no longer at {}", host, ip, *was));
   }
   compare_settings(flatten_settings(from_file.text), flatten_settings(to_file.text), lines);
+  if (lines.empty()) compare_orders(from, to, lines);
   return lines;
 }
 

@@ -36,6 +36,7 @@ struct Draft {
   Reading reading = Reading::kNewFile;
   std::map<Id, std::filesystem::path> stills_as_written;
   Pins pins;
+  std::map<Id, Id> default_hubs;  ///< As Pins::hubs, for this file.
   std::map<Id, Setting> node_tables;
   int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
   ContentWatch watch;      ///< That of [video].
@@ -91,6 +92,8 @@ void borrow_usual_delays(Show& show, const Site& venue);
 void read_productions(Draft& draft, const Setting& file);
 /// Comes after the productions, since it prefers their routers.
 void read_catalogue(Draft& draft, const Setting& file);
+/// Likewise, and after the catalogue.
+void choose_timekeepers(Draft& draft, const Setting& hubs);
 /// Part of reading an output. It has the production carry the cameras that it names.
 void read_fallback(Draft& draft, const Setting& table, const Setting& shared, Production& production,
                    Output& output);

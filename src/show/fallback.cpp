@@ -69,6 +69,14 @@ Id read_source(Draft& draft, const Setting& name, Production& production, const 
 
 }  // namespace
 
+std::optional<std::string> Still::mistake_in_name() const {
+  std::string shown = name;
+  std::ranges::replace_if(
+      shown, [](unsigned char byte) { return byte < ' ' || byte == 0x7f; }, '?');
+  if (shown == name && shown.find_first_of(",+*") == std::string::npos) return std::nullopt;
+  return shown + ": the names of stills may not have , + * or control characters; rename its file";
+}
+
 const std::vector<Id>& Fallback::sources_for(Id venue) const {
   return by_venue.empty() ? sources : by_venue.at(by_venue.contains(venue) ? venue : Id{});
 }

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ struct Still {
 
   /// A .jxs file, which suits only one format.
   bool is_codestream() const;
+  /// A still is named after its file, and a + parts the layers of a take.
+  std::optional<std::string> mistake_in_name() const;
 };
 
 struct Fallback {

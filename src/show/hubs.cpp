@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "show/draft.h"
+#include "show/placement.h"
 
 namespace framelock {
 namespace {
@@ -56,7 +57,10 @@ void read_hub(Draft& draft, const Setting& table, const std::filesystem::path& s
   if (table["routers"]) table["routers"].fail("give each router a [[hub.router]] table, with its address");
 }
 
-/// Taking one from each hub in turn leaves no hub with a majority, wherever there are three.
+}  // namespace
+
+/// Routers that hold a production come first, since the others may be switched off. But wherever there are
+/// three hubs, it takes one from each in turn, which leaves none with a majority.
 void choose_timekeepers(Draft& draft, const Setting& hubs) {
   Show& show = draft.show;
   const auto named =
@@ -65,19 +69,22 @@ void choose_timekeepers(Draft& draft, const Setting& hubs) {
     hubs.fail(fmt::format("{} routers are timekeepers, and the limit is {}", named, kMaxTimekeepers));
   if (named > 0) return;
 
-  std::multimap<std::size_t, Id> by_rank;
+  const auto has_routers = [&](Id hub) { return !show.sites.at(hub).routers.empty(); };
+  const bool spreads = std::ranges::count_if(show.hub_order, has_routers) >= 3;
+  const auto is_idle = [&](Id router) { return !holds_production(show, router); };
+  std::multimap<std::tuple<bool, std::size_t, bool>, Id> by_rank;
   for (const Id hub : show.hub_order) {
     std::size_t rank = 0;
-    for (const Id router : show.sites.at(hub).routers) {
-      if (!draft.node_tables.at(router)["timekeeper"]) by_rank.emplace(rank++, router);
+    std::vector<Id> routers = show.sites.at(hub).routers;
+    std::ranges::stable_sort(routers, {}, is_idle);
+    for (const Id router : routers) {
+      if (!draft.node_tables.at(router)["timekeeper"]) by_rank.emplace(std::tuple(!spreads && is_idle(router), rank++, is_idle(router)), router);
     }
   }
   if (by_rank.empty()) hubs.fail("a show needs a [[hub.router]] that may keep the time");
   int chosen = 0;
   for (const auto& [rank, router] : by_rank) show.nodes.at(router).timekeeper = chosen++ < kMaxTimekeepers;
 }
-
-}  // namespace
 
 void read_receivers(Draft& draft, const Setting& table, const std::string& first_name, Site& site) {
   for (const Setting& receiver : table["receiver"].list()) {
@@ -94,7 +101,6 @@ void read_hubs(Draft& draft, const Setting& file) {
   if (tables.size() > kMaxHubs)
     tables[kMaxHubs].fail(fmt::format("a show may have at most {} hubs", kMaxHubs));
   for (const Setting& table : tables) read_hub(draft, table, stores);
-  choose_timekeepers(draft, file["hub"]);
 }
 
 }  // namespace framelock

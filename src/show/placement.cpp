@@ -98,12 +98,19 @@ bool share_a_hub(const Show& show, const std::array<Id, 3>& routers) {
   });
 }
 
-std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept) {
+bool holds_production(const Show& show, Id router) {
+  return std::ranges::any_of(show.productions, [&](const auto& each) { return std::ranges::count(each.second.routers, router) > 0; });
+}
+
+std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept, const std::set<Id>& vacated) {
   std::vector<Id> routers;
   for (const Id production : show.production_order)
     std::ranges::copy(show.productions.at(production).routers, std::back_inserter(routers));
   for (const Id hub : show.hub_order)
     std::ranges::copy(show.sites.at(hub).routers, std::back_inserter(routers));
+  const auto is_vacated = [&](Id router) { return vacated.contains(router); };
+  std::erase_if(routers, is_vacated);
+  std::ranges::replace_if(kept, is_vacated, Id{});
   for (Id& seat : kept) {
     if (seat != Id{}) continue;
     std::erase_if(routers, [&](Id router) { return std::ranges::count(kept, router) > 0; });

@@ -3,6 +3,7 @@
 // must move no router's work: so no choice of router here depends on how many of those there are.
 #pragma once
 
+#include <set>
 #include <array>
 #include <map>
 #include <optional>
@@ -38,7 +39,10 @@ bool share_a_hub(const Show& show, const std::array<Id, 3>& routers);
 
 /// Fills each seat that `kept` leaves empty: in a hub that has the fewest, and by choice with a router that
 /// holds a production, since a spare may be switched off.
-std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept);
+/// It takes none of the `vacated`, which hold no production.
+std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept, const std::set<Id>& vacated);
+
+bool holds_production(const Show& show, Id router);
 
 /// Across hubs the first two routers make every output. Inside one, outputs take turns by their names.
 std::array<Id, 2> choose_replicas(Survive survive, const Production& production, std::string_view output);

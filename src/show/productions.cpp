@@ -214,6 +214,14 @@ struct Placed {
   std::vector<Id> receivers;
 };
 
+/// The one that it has had, or else the first.
+const Site& default_hub(Draft& draft, Id production) {
+  const std::vector<Id>& hubs = draft.show.hub_order;
+  const Id* const pinned = lookup(draft.pins.hubs, production);
+  const bool stays = pinned != nullptr && std::ranges::count(hubs, *pinned) > 0;
+  return draft.show.sites.at(draft.default_hubs[production] = stays ? *pinned : hubs.front());
+}
+
 Placed place_production(Draft& draft, const Setting& table, RouterPlacement& placement) {
   Show& show = draft.show;
   // A production may share the name of its hub, so its id is checked against other productions alone.
@@ -222,7 +230,7 @@ Placed place_production(Draft& draft, const Setting& table, RouterPlacement& pla
   if (const Production* other = lookup(show.productions, production.id)) {
     table["name"].fail(fmt::format("another production, \"{}\", has this name or its id", other->name));
   }
-  const Site& home = table["hub"] ? draft.hub(table["hub"]) : show.sites.at(show.hub_order.front());
+  const Site& home = table["hub"] ? draft.hub(table["hub"]) : default_hub(draft, production.id);
   production.hub = home.id;
   draft.add_label(name, table);
   production.delay = table["delay_ms"].milliseconds(kLeastDelay, kMaxDelay, 200ms);
@@ -327,19 +335,20 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
   check_cascade_delays(show, table, production);
 }
 
-/// The catalogue's pinned routers, less those that this file takes their last production from. Those may be
-/// about to be switched off.
-Routers catalogue_that_stays(const Show& show, const Pins& pins) {
-  const auto loses_its_work = [&](Id router) {
-    const auto had = [&](const auto& each) {
-      return show.productions.contains(each.first) && is_among(each.second, router);
-    };
-    const auto has = [&](const auto& each) { return is_among(each.second.routers, router); };
-    return std::ranges::any_of(pins.routers, had) && std::ranges::none_of(show.productions, has);
-  };
-  Routers kept = still_routers(show, &pins.catalogue);
-  std::ranges::replace_if(kept, loses_its_work, Id{});
-  return kept;
+/// The routers that this file takes their last production from, and all those of a hub that it takes the last
+/// from. They may be about to be switched off.
+std::set<Id> vacated_routers(const Show& show, const Pins& pins) {
+  const auto has_work = std::bind_front(holds_production, std::cref(show));
+  std::set<Id> vacated;
+  for (const auto& [id, production] : show.productions) {
+    for (const Id router : still_routers(show, lookup(pins.routers, id))) {
+      if (router == Id{} || has_work(router)) continue;
+      vacated.insert(router);
+      const std::vector<Id>& hub = show.sites.at(show.nodes.at(router).site).routers;
+      if (std::ranges::none_of(hub, has_work)) vacated.insert(hub.begin(), hub.end());
+    }
+  }
+  return vacated;
 }
 
 /// A file that puts no output on air by name means all of them.
@@ -370,7 +379,7 @@ void read_catalogue(Draft& draft, const Setting& file) {
   Show& show = draft.show;
   const Setting table = file["catalogue"];
   show.catalogue = table["routers"] ? read_routers<3>(show, table["routers"])
-                                    : choose_catalogue(show, catalogue_that_stays(show, draft.pins));
+                                    : choose_catalogue(show, still_routers(show, &draft.pins.catalogue), vacated_routers(show, draft.pins));
   show.wanted_catalogue = show.catalogue;
   show.are_catalogue_spares_named = static_cast<bool>(table["spares"]);
   show.catalogue_spares = read_spares(show, table["spares"], show.catalogue);

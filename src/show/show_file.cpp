@@ -36,6 +36,7 @@ Draft read_draft(std::string_view text, const std::filesystem::path& origin, Hos
   read_stills(draft, file["stills"]);
   read_productions(draft, file);
   read_catalogue(draft, file);
+  choose_timekeepers(draft, file["hub"]);
   number_destinations(draft.show, pins);
   read_apis(draft, file);
   read_nmos(draft, file);

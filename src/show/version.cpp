@@ -33,8 +33,22 @@ Buffer signed_bytes(const FileListing& file, ShowId show) {
 
 std::optional<std::vector<Address>> no_names(const std::string& /*name*/) { return std::vector<Address>(); }
 
-Pins pins_of(const Show& show, const Pins& before) {
-  Pins pins{.catalogue = show.catalogue, .destinations = destination_numbers(show)};
+Draft read_in_force(const ShowFile& file, const std::filesystem::path& origin) {
+  Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
+  return read_draft(file.text, origin, &hosts, file.pins, Reading::kInForce);
+}
+
+/// Empty if it cannot be read, as a forced file may find.
+Draft read_if_possible(const ShowFile& file, const std::filesystem::path& origin) try {
+  return read_in_force(file, origin);
+} catch (const InputError&) {
+  return {};
+}
+
+Pins pins_of(const Draft& draft, const Pins& before) {
+  const Show& show = draft.show;
+  Pins pins{.catalogue = show.catalogue, .destinations = destination_numbers(show), .hubs = draft.default_hubs, .departed = before.departed};
+  std::erase_if(pins.departed, [&](const auto& node) { return show.nodes.contains(node.first); });
   pins.additions = std::max<std::uint64_t>(before.additions, 1);
   for (const auto& [id, production] : show.productions) {
     pins.routers[id] = production.routers;
@@ -45,19 +59,19 @@ Pins pins_of(const Show& show, const Pins& before) {
   return pins;
 }
 
-/// Returns the show too, so that the caller can find its stills.
-std::pair<ShowFile, Show> pack(const std::string& text, const std::filesystem::path& origin,
+/// Returns the draft too, so that the caller can find its stills.
+std::pair<ShowFile, Draft> pack(const std::string& text, const std::filesystem::path& origin,
                                const ShowFile* in_force, const NameService& names,
                                Reading reading = Reading::kNewFile) {
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
-  Show show = read_draft(text, origin, &hosts, before.pins, reading).show;
+  Draft draft = read_draft(text, origin, &hosts, before.pins, reading);
   ShowFile file{.text = without_marks(text),
                 .hosts = hosts.to_text(),
-                .pins = pins_of(show, before.pins),
+                .pins = pins_of(draft, before.pins),
                 .show_key = before.show_key};
-  return {std::move(file), std::move(show)};
+  return {std::move(file), std::move(draft)};
 }
 
 Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const LocalSettings& local) {
@@ -95,9 +109,16 @@ bool is_approved(const FileListing& listing, ShowId show, const PublicKey& key) 
 }
 
 ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, const NameService& names) {
-  auto [packed, show] = pack(read_text_file(file), file, in_force, names);
-  for (const auto& [id, still] : show.stills) {
+  const Draft old = in_force != nullptr ? read_if_possible(*in_force, file) : Draft{};
+  ShowFile before;
+  if (in_force != nullptr) before = {.hosts = in_force->hosts, .pins = in_force->pins, .show_key = in_force->show_key};
+  before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());  // 4.0.0 pinned none.
+  for (const auto& [id, node] : old.show.nodes) before.pins.departed[id] = node.key();  // Unless it stays.
+  auto [packed, draft] = pack(read_text_file(file), file, &before, names);
+  for (const auto& [id, still] : draft.show.stills) {
     if (still.file.empty()) continue;
+    // A founding may be the upgrade of a show that has had the name.
+    if (const auto mistake = still.mistake_in_name(); mistake && !old.show.nodes.empty() && !old.show.stills.contains(id)) throw InputError(*mistake);
     try {
       const std::string bytes = read_text_file(still.file);
       packed.stills[still.name].assign(bytes.begin(), bytes.end());
@@ -105,8 +126,15 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
       throw;
     } catch (const InputError&) {
       // A still is no reason to keep a show off the air. Routers raise an alarm for one that they lack.
-      if (const Buffer* kept = in_force != nullptr ? lookup(in_force->stills, still.name) : nullptr)
-        packed.stills[still.name] = *kept;
+      const Buffer* kept = in_force != nullptr ? lookup(in_force->stills, still.name) : nullptr;
+      if (kept == nullptr) continue;
+      // Another engineer's folder may lack the picture. A new path or a bad file was meant to replace it.
+      const std::filesystem::path* const path = lookup(old.stills_as_written, id);
+      std::error_code unknown;
+      if ((path != nullptr && *path != draft.stills_as_written.at(id)) ||
+          symlink_status(still.file, unknown).type() != std::filesystem::file_type::not_found)
+        throw;
+      packed.stills[still.name] = *kept;
     }
   }
   return packed;
@@ -138,8 +166,7 @@ ShowPtr read_show(const Version& version, const LocalSettings& local) {
 }
 
 std::set<Path> paths_in_block(const ShowFile& file, const std::filesystem::path& origin, Id node) {
-  Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
-  const Draft draft = read_draft(file.text, origin, &hosts, file.pins, Reading::kInForce);
+  const Draft draft = read_in_force(file, origin);
   std::set<Path> paths;
   for (Path path = kLan; path <= draft.show.paths; ++path) {
     if (!draft.node_tables.at(node)[path == kLan ? "lan" : "path"]) paths.insert(path);
@@ -148,8 +175,7 @@ std::set<Path> paths_in_block(const ShowFile& file, const std::filesystem::path&
 }
 
 std::optional<std::string> why_unreadable(const ShowFile& file, const std::filesystem::path& origin) try {
-  Hosts hosts = Hosts::as_remembered(no_names, file.hosts);
-  read_draft(file.text, origin, &hosts, file.pins, Reading::kInForce);
+  read_in_force(file, origin);
   return std::nullopt;
 } catch (const std::exception& error) {
   return error.what();

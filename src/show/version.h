@@ -13,6 +13,8 @@
 namespace framelock {
 
 /// The word of whoever has the show's key, that a file may follow one version.
+/// A node must not act on a file of which it knows only a part, and its signature then fails. So a new member
+/// here, or anywhere in a ShowFile, needs a new kWireVersion.
 struct Approval {
   std::uint64_t follows = 0;  ///< Zero for the first.
   /// The productions that may object to it. A forced change asks none.
@@ -84,7 +86,7 @@ bool is_approved(const ShowFile& file, ShowId show, const PublicKey& key);
 // Each of the rest throws an InputError for a mistake in the file.
 
 /// Reads the file and its stills, and asks the name service. It keeps the pins and the key of `in_force`, if
-/// there is one, and its stills and addresses of hosts that cannot be found now.
+/// there is one, and its addresses of hosts that cannot be found now, and its stills whose files are absent.
 ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force,
                    const NameService& names = ask_briefly);
 /// The same for a copy of a file that may be in force. It reads no stills, which may be slow. Nor does it ask

@@ -97,7 +97,7 @@ TEST_F(StillsTest, OneThatGoesOnAirIsMadeNextAndHandedOverAtOnce) {
   EXPECT_THAT(had_it, ElementsAre(false, true, true, true, true, true, true, true));
 }
 
-TEST_F(StillsTest, KnownBugOneThatIsOnAirWaitsForOneOtherAtMost) {
+TEST_F(StillsTest, OneThatIsOnAirWaitsForOneOtherAtMost) {
   std::set<Id> on_air;
   for (const std::string name : {"a.jpg", "b.jpg", "c.jpg", "d.jpg"}) {
     write(name, jpeg);
@@ -108,7 +108,7 @@ TEST_F(StillsTest, KnownBugOneThatIsOnAirWaitsForOneOtherAtMost) {
   const Stills stills = make_stills(*show_with(R"(["a.jpg", "b.jpg", "c.jpg", "d.jpg"])"), {},
                                     {[&] { return on_air; }, [&](const Stills& /*so_far*/) { ++turns; }});
   ASSERT_EQ(stills.pictures.size(), 3 * on_air.size()) << "for each output";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(turns, 2), "turns");
+  EXPECT_LE(turns, 2);
 }
 
 TEST_F(StillsTest, ABadFileIsAFaultAndOnAReloadKeepsItsPicture) {

@@ -32,7 +32,9 @@ void VersionsApi::get(const Grant& grant, const http::Reply& reply) {
   if (!version) {
     throw ApiError(
         503, "no_version",
-        "this desk has no version of the show; if the show is new, `framelock apply --new` founds it");
+        "this desk has no version of the show. If every router has lost its disk too, "
+ "`framelock apply --force --start-catalogue` brings it back. Only if the show has never run, "
+ "`framelock apply --new` founds it");
   }
   render_(
       [version] {

@@ -9,13 +9,20 @@
 #include "drill/report/switch_lines.h"
 #include "drill/run/stall_watch.h"
 #include "show/setting.h"
-#include "show/show_file.h"
+#include "show/version.h"
+#include "wire/codec.h"
 
 namespace framelock::drill {
 namespace {
 
 /// Somebody else's fault is carried out only about when they say.
 constexpr Duration kFaultSlack = 1s;
+
+ShowPtr show_as_run(const RehearsalFiles& files) {
+  const std::string pins = exists(files.pins()) ? read_text_file(files.pins()) : "";
+  const ShowFile in_force{.pins = decode<Pins>(Buffer(pins.begin(), pins.end())).value_or(Pins{})};
+  return read_show({.file = pack_show_without_stills(files.show, &in_force)}, {files.show});
+}
 
 /// Puts what was on air into the show. Returns the time that the operators played.
 Span read_played(const std::filesystem::path& file, Show& show) {
@@ -78,7 +85,7 @@ std::set<Id> gather(const std::filesystem::path& folder, const Show& show, const
 }  // namespace
 
 bool judge_rehearsal(const RehearsalFiles& files, const std::filesystem::path& records) {
-  Show show = *load_show(files.show);
+  Show show = *show_as_run(files);
   const Span played = read_played(files.out / "played.json", show);
   const Rehearsal rehearsal =
       parse_rehearsal(read_text_file(files.rehearsal), files.rehearsal, show, played.begin);

@@ -11,6 +11,8 @@
 #include "drill/run/stall_watch.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "show/version.h"
+#include "wire/codec.h"
 
 namespace framelock::drill {
 namespace {
@@ -18,10 +20,20 @@ namespace {
 constexpr Duration kTick = 100ms;
 constexpr Duration kReadyTimeout = 10s;
 
+http::Response get(const Login& login, const std::string& target) {
+  return http::fetch(login.desk, {.target = target, .headers = {{"authorization", "Bearer " + login.token}}});
+}
+
+/// None if the token may not see the show's file.
+Pins pins_in_force(const Login& login) {
+  const auto response = get(login, "/v1/version");
+  if (response.status != 200) return {};
+  return decode<Version>(Buffer(response.body.begin(), response.body.end())).value_or(Version{}).file.pins;
+}
+
 /// Fills in what each output shows. Returns why the judge could not start from that, if so.
 std::optional<std::string> read_program(const Login& login, nlohmann::json& initial) {
-  const auto response = http::fetch(
-      login.desk, {.target = "/v1/outputs", .headers = {{"authorization", "Bearer " + login.token}}});
+  const auto response = get(login, "/v1/outputs");
   if (response.status != 200)
     throw InputError(fmt::format("the desk answers {}: {}", response.status, response.body));
   const auto body = nlohmann::json::parse(response.body);
@@ -63,6 +75,8 @@ void play_rehearsal(const RehearsalFiles& files, const std::function<Login(const
     logins.push_back(by_desk.at(each.desk));
   }
   std::filesystem::create_directories(files.out);
+  const Buffer pins = encode(pins_in_force(logins.front()));
+  write_file(files.pins(), [&](std::ostream& out) { out << std::string(pins.begin(), pins.end()); });
 
   Player player(std::move(script), logins, drill.operators.patience);
   const nlohmann::json initial = await_steady_program(player, logins.front());

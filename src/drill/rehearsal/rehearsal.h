@@ -12,6 +12,9 @@ struct RehearsalFiles {
   std::filesystem::path show;
   std::filesystem::path rehearsal;
   std::filesystem::path out;
+
+  /// The defaults that the running show keeps, such as its routers.
+  std::filesystem::path pins() const { return out / "pins"; }
 };
 
 /// Plays the operators against the real desks. It leaves their switches, and what was on air before, in

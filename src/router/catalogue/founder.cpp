@@ -39,10 +39,7 @@ std::optional<FoundingReply> CatalogueFounder::consider(MonoTime now, Id from,
     unopposed_ = fetching_;
   }
   if (request.is_agreed) {
-    versions.take(now, {.show = node_.show().id,
-                        .number = version_after_order(request.file.follows()),
-                        .file = listing,
-                        .applied_at = request.time});
+    versions.take(now, request.version(node_.show().id));
     fetch_.reset();
   }
   return FoundingReply{.last_run = versions.knows_last_file ? LastRun::kKept : LastRun::kUnknown};

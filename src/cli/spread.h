@@ -1,0 +1,22 @@
+// Which versions of the show its nodes run, as a desk sees it.
+#pragma once
+
+#include "cli/desk_client.h"
+
+namespace framelock {
+
+/// For every node to fetch a version, and to restart if it must.
+inline constexpr Duration kSpreadPatience = 5s;
+
+/// Waits for the nodes to have that version, and says which do not. `before` is null for a founding.
+void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show, const Show* before);
+
+/// Whether no desk that answers has one.
+bool has_no_version(const DeskClient& desk);
+/// The highest that any node runs, and at least `known`.
+std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known);
+/// The number that an order must follow. After a restore, gateways and receivers may have a later one than
+/// any router or desk, and would take no version below it.
+std::uint64_t version_to_outrank(const DeskClient& desk, std::uint64_t in_force);
+
+}  // namespace framelock

@@ -1,0 +1,89 @@
+#include "cli/version_search.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cli/fetch_version.h"
+#include "node/versions.h"
+#include "show/address_kind.h"
+
+namespace framelock {
+namespace {
+
+/// Links have this long to bring a first version.
+constexpr Duration kLinksPatience = 5s;
+constexpr Duration kCutOffAfter = 2s;
+constexpr Duration kLeastGap = 900ms;
+/// Routers that were removed together still hear each other.
+constexpr Duration kAskIfRemovedEvery = 5s;
+constexpr std::uint64_t kWantsNoVersion = std::numeric_limits<std::uint64_t>::max();
+
+/// The first port of a router's block stays put, whatever its workers and paths.
+bool may_reach(const NodeConfig& self, const NodeConfig& router, std::size_t path) {
+  const Address& address = router.paths[path].address;
+  return !is_stand_in(address) && (path != kLan || router.site == self.site ||
+                                   address.ip_string() == router.paths.back().address.ip_string());
+}
+
+}  // namespace
+
+void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
+  const std::uint64_t version = show_.version().number;
+  if (const std::uint64_t by = removed_by_.exchange(0); version != 0 && by > version) show_.leave(by);
+  if (!began_) began_ = asked_at_ = now;
+  if (*hears_router_) heard_at_ = now;
+  node_.post([&node = node_, hears = hears_router_](MonoTime then) {
+    *hears = std::ranges::any_of(node.show().nodes, [&](const auto& peer) {
+      return peer.second.role == Role::kRouter && node.link(then, peer.first).up;
+    });
+  });
+  if (is_asking_ || show_.other_show() || now < asked_at_ + kLeastGap) return;
+  const bool is_lost = version == 0 ? now > *began_ + kLinksPatience : now > heard_at_ + kCutOffAfter;
+  if (!is_lost && (show_.self().role != Role::kRouter || now < asked_at_ + kAskIfRemovedEvery)) return;
+  asked_at_ = now;
+  ask(is_lost ? version : kWantsNoVersion, identity);
+}
+
+/// One path at a time. With no version, it is one router at a time, since those that have none answer too.
+std::vector<Address> VersionSearch::next_addresses() {
+  std::map<std::tuple<std::size_t, bool, Id>, std::vector<Address>> groups;
+  for (const ShowPtr& show : {show_.show(), show_.own_file().show()}) {
+    if (!show) continue;
+    for (const auto& [id, peer] : show->nodes) {
+      if (peer.role != Role::kRouter || id == show_.self().id) continue;
+      for (std::size_t path = kLan; path < peer.paths.size(); ++path) {
+        if (!may_reach(show_.self(), peer, path)) continue;
+        const Address& address = peer.paths[path].address;
+        auto& group = groups[{path, address.v6, show_.version().number == 0 ? id : Id{}}];
+        if (std::ranges::count(group, address) == 0) group.push_back(address);
+      }
+    }
+  }
+  if (groups.empty()) return {};
+  return std::next(groups.begin(), static_cast<std::ptrdiff_t>(turns_++ % groups.size()))->second;
+}
+
+void VersionSearch::ask(std::uint64_t known, const ShowIdentity& identity) try {
+  const std::vector<Address> routers = next_addresses();
+  if (routers.empty()) return;
+  BundleFile bundle;
+  bundle.bundle = node_.keyring().bundle();
+  bundle.node = show_.self().id;
+  bundle.show = identity;
+  is_asking_ = true;
+  asker_ = std::jthread([this, routers, known, bundle](const std::stop_token& stop) {
+    try {
+      Parts parts;
+      const VersionListing listing = take_apart(fetch_version(routers, bundle, 600ms, known, stop), parts);
+      node_.post([&node = node_, listing, parts](MonoTime now) { node.versions().offer(now, listing, parts); });
+    } catch (const NodeRemoved& removal) {
+      removed_by_ = removal.version;
+    } catch (const std::exception& error) {
+      spdlog::debug("{}", error.what());
+    }
+    is_asking_ = false;
+  });
+} catch (const std::system_error&) {
+  is_asking_ = false;  // No thread is to be had.
+}
+
+}  // namespace framelock

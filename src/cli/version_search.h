@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "node/node.h"
+#include "setup/node_show.h"
+
+namespace framelock {
+
+/// Links open only between nodes of one version's file, at its addresses. So a node that has missed a version
+/// may hear nobody. This asks without a link, as `join` does, at the routers that its version or its copy of
+/// the file names. It waits for them on a thread of its own.
+class VersionSearch {
+ public:
+  VersionSearch(NodeShow& show, Node& node) : show_(show), node_(node) {}
+
+  /// Call it every second or sooner. A newer version goes to the node. Throws an InputError if the show has
+  /// dropped the node.
+  void poll(MonoTime now, const ShowIdentity& identity);
+
+ private:
+  std::vector<Address> next_addresses();
+  void ask(std::uint64_t known, const ShowIdentity& identity);
+
+  NodeShow& show_;
+  Node& node_;
+  std::shared_ptr<std::atomic<bool>> hears_router_ = std::make_shared<std::atomic<bool>>(true);
+  MonoTime heard_at_;
+  std::optional<MonoTime> began_;
+  MonoTime asked_at_;
+  std::size_t turns_ = 0;
+  std::atomic<bool> is_asking_ = false;
+  std::atomic<std::uint64_t> removed_by_ = 0;
+  std::jthread asker_;
+};
+
+}  // namespace framelock
