@@ -46,7 +46,8 @@ struct FoundingRequest {
   std::optional<Era> era;
 
   VersionListing version(ShowId show) const {
-    return {.show = show, .number = version_after_order(file.follows()), .file = file.file, .applied_at = time};
+    return {
+        .show = show, .number = version_after_order(file.follows()), .file = file.file, .applied_at = time};
   }
 };
 
@@ -69,6 +70,7 @@ struct EraRequest {
   std::uint64_t drawn_for = 0;  ///< The latest for which it has drawn a ticket.
   Ticket ticket{};              ///< That one, once it is on disk.
   bool is_ordered = false;      ///< An engineer has ordered a start since `era`.
+  Id survivor{};                ///< As in that StartOrder.
 };
 
 /// Topic::kEra.

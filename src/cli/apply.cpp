@@ -38,9 +38,15 @@ struct ApplyOptions {
   std::optional<std::uint64_t> edited_from;
 };
 
-std::string this_user() {
+std::string this_login() {
   const passwd* const user = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe): one thread.
   return fmt::format("{}@{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host_name());
+}
+
+/// Several engineers may share a login, so this names the token's operator too.
+std::string this_user(const DeskClient& desk) {
+  const json name = json::parse(desk.get("/v1/clock").headers["framelock-operator"], nullptr, false);
+  return name.is_string() ? fmt::format("{} as {}", this_login(), name.get<std::string>()) : this_login();
 }
 
 [[noreturn]] void refuse(const std::vector<std::string>& causes, std::string_view remedy) {
@@ -178,7 +184,7 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   fmt::print("Founding \"{}\" as show {}, with {} nodes.\n", show.name, to_string(key.id), show.nodes.size());
   if (options.is_dry_run) return;
   desk.get("/v1/clock");  // The file is not noted until it can be sent, so that it can still be mended.
-  const ShowFile first = begin_founding(options.file, show.secrets, key, this_user());
+  const ShowFile first = begin_founding(options.file, show.secrets, key, this_user(desk));
   if (first.text != pack_show(options.file, &first).text)
     fmt::print("An earlier try is resumed, with the file of that time. Apply this one afterwards.\n");
   const json answer = post_file(desk, first);
@@ -235,7 +241,8 @@ std::vector<std::string> nodes_with_new_own_settings(const Change& change,
 }
 
 /// The desk's version. If the desk and the routers have lost theirs, an order goes by the folder's last.
-Version version_to_follow(const ApplyOptions& options, const DeskClient& desk, const Show& show, const ShowKey& key) try {
+Version version_to_follow(const ApplyOptions& options, const DeskClient& desk, const Show& show,
+                          const ShowKey& key) try {
   Version version = fetch_version(desk);
   if (!options.is_dry_run) note_version(show.secrets, version);
   return version;
@@ -252,17 +259,17 @@ Version version_to_follow(const ApplyOptions& options, const DeskClient& desk, c
 void change(ApplyOptions options, const DeskClient& desk, const Show& show, const ShowKey& key) {
   Version in_force = version_to_follow(options, desk, show, key);
   const std::uint64_t from = in_force.number;
-  const Stranding stranding = find_stranding(
+  Stranding stranding = find_stranding(
       desk, *read_show({.file = pack_show_without_stills(options.file, &in_force.file)}, {options.file}));
   const bool leaves_dead_hub = stranding.catalogue && !stranding.productions.empty();
-  options.is_order |= options.force && leaves_dead_hub;
+  options.is_order |= options.force && stranding.catalogue;
   if (in_force.proposed && !options.is_order)
     refuse({"another file is being applied"}, "Try again in a few seconds.\n");
   if (options.is_order) in_force.number = version_to_outrank(desk, from);
   const auto prepare = [&](bool is_off_air) {
     ChangeOptions terms{.is_off_air = is_off_air,
                         .force = options.force,
-                        .by = this_user(),
+                        .by = this_user(desk),
                         .now = real_platform().wall(),
                         .orders_catalogue = options.is_order,
                         .catalogue = stranding.catalogue,
@@ -319,13 +326,19 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
     refuse(bars, "--restart makes the change all the same, and may cost frames.\n");
   if (leaves_dead_hub && !options.force)
     refuse({"the catalogue needs an order"}, "--force gives the orders, and loses what they may.\n");
+  if (stranding.removes_survivor && !options.force)
+    refuse({"the file removes a router whose partner does not answer"},
+           "Bring that one back first. --force gives the orders, and loses what they may.\n");
   if (options.is_dry_run) return;
-  const std::uint64_t number = print_outcome(next.file, post_file(desk, next.file));
+  const json answer = post_file(desk, next.file);
+  if (answer["result"] == "unknown" && stranding.catalogue && !options.is_order)
+    fmt::print("--force gives the catalogue its order.\n");
+  const std::uint64_t number = print_outcome(next.file, answer);
   mark_applied(options.file, next.file, key.id, number);
   note_version(show.secrets, {key.id, number, next.file});
   for (const std::string& production : stranding.productions) {
     if (options.force) {
-      order_start(desk, production, false);
+      order_start(desk, production, stranding.survivors[production], false);
     } else {
       fmt::print("{0} waits for its routers. `framelock start {0}` gives the order.\n", production);
     }
@@ -340,16 +353,32 @@ void apply(const ApplyOptions& options, DeskClient desk) {
   options.is_new ? found(options, desk, *show, key) : change(options, desk, *show, key);
 }
 
+/// The production is being taken back from a hub that was given the catalogue too, whose versions its venues
+/// run.
+bool is_taking_back(const DeskClient& desk, const std::string& production) try {
+  const auto waits = [&](const json& alarm) {
+    return alarm["subject"] == production &&
+           (alarm["kind"] == "schedule_superseded" || alarm["kind"] == "start_needs_order");
+  };
+  const json status = json::parse(desk.get("/v1/status?metric=none").body);
+  if (std::ranges::none_of(status["alarms"], waits) || !has_show_key(load_show(desk.show_file())->secrets))
+    return false;
+  const std::uint64_t number = fetch_version(desk).number;
+  return version_to_outrank(desk, number) != number;
+} catch (const InputError&) {
+  return false;  // This is not the engineers' folder, or not their token.
+}
+
 }  // namespace
 
-void order_catalogue_if_it_waits(const DeskClient& desk) {
-  if (!does_catalogue_wait(desk)) return;
+void order_catalogue_if_it_waits(const DeskClient& desk, const std::string& production) {
+  if (!does_catalogue_wait(desk) && !is_taking_back(desk, production)) return;
   const ShowKey key = require_key(*load_show(desk.show_file()));
   Version version = fetch_version(desk);
   fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
              version.number);
   version.number = version_to_outrank(desk, version.number);
-  const json answer = post_file(desk, prepare_order(version, key, this_user()));
+  const json answer = post_file(desk, prepare_order(version, key, this_user(desk)));
   // If its routers do not answer, the production does not start either, and that names them.
   if (answer["result"] == "refused") refuse(answer["objections"], "");
 }

@@ -220,8 +220,11 @@ Pins pins_in_force(const CheckOptions& options, std::vector<std::string>& warnin
   }
   const std::optional<Version> last = last_known_version(options.file, *plain);
   const std::string text = read_text_file(options.file);
-  if (last ? marked_version(text, last->show) > last->number : is_founded(plain->secrets) || without_marks(text) != text) {
-    warnings.emplace_back("The running show keeps its routers, workers and ports as they were first chosen, so they may differ. "
+  if (last ? marked_version(text, last->show) > last->number
+           : is_founded(plain->secrets) || without_marks(text) != text) {
+    warnings.emplace_back(
+        "The running show keeps its routers, workers and ports as they were first chosen, so they may "
+        "differ. "
         "Run `framelock show` in the engineers' folder, and check there.");
   }
   if (!last) return {};
@@ -229,7 +232,8 @@ Pins pins_in_force(const CheckOptions& options, std::vector<std::string>& warnin
   try {
     const Version next{.file = pack_show_without_stills(options.file, &last->file)};
     if (options.running_file.empty())
-      check_reload(*read_show(*last, {options.file}), *read_show(next, {options.file}), nullptr, real_platform().wall());
+      check_reload(*read_show(*last, {options.file}), *read_show(next, {options.file}), nullptr,
+                   real_platform().wall());
   } catch (const InputError&) {
     kept.pins.workers.clear();  // It needs --restart, which counts them afresh.
   }

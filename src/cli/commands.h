@@ -24,9 +24,11 @@ void add_apply(CLI::App& app);
 void add_show(CLI::App& app);
 void add_reload(CLI::App& app);
 /// No production can take an order until the catalogue runs. Its own order needs the show's key.
-void order_catalogue_if_it_waits(const DeskClient& desk);
-/// Waits, and prints whether it is live. Throws if it is not.
-void order_start(const DeskClient& desk, const std::string& production, bool as_json);
+void order_catalogue_if_it_waits(const DeskClient& desk, const std::string& production);
+/// Waits, and prints whether it is live. Throws if it is not. It does not start without `survivor`, if that
+/// names a router.
+void order_start(const DeskClient& desk, const std::string& production, const std::string& survivor,
+                 bool as_json);
 
 // Running nodes.
 void add_nodes(CLI::App& app);

@@ -42,24 +42,26 @@ Version fetch_version(const Address& router, const BundleFile& bundle, Duration 
   return fetch_version({router}, bundle, patience, 0, {});
 }
 
-Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience, std::uint64_t known, const std::stop_token& stop) {
+Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience,
+                      std::uint64_t known, const std::stop_token& stop) {
   Session session = 0;
   std::memcpy(&session, draw_secret().data(), sizeof session);
   JoinClient client(bundle.node, bundle.bundle, session, known);
   const UdpSocket socket(Address{.v6 = routers.front().v6}, {.gro = false});
   ReceiveSpace space;
-  for (MonoTime heard = real_platform().now(); real_platform().now() - heard < patience && !stop.stop_requested();) {
+  for (MonoTime heard = real_platform().now();
+       real_platform().now() - heard < patience && !stop.stop_requested();) {
     const std::vector<Buffer> requests = client.requests();
     for (const Address& router : routers) {
- for (const Buffer& request : requests) socket.send({kLan, router, request, request.size()});
-}
+      for (const Buffer& request : requests) socket.send({kLan, router, request, request.size()});
+    }
     pollfd waiting{socket.fd(), POLLIN};
     for (std::size_t left = requests.size(); left > 0 && poll(&waiting, 1, kAskAgainMs) > 0;) {
       socket.receive(space, [&](const Batch& batch, Duration /*age*/) {
         left -= left > 0 ? 1 : 0;
         if (!client.hear(batch.bytes)) return;
- heard = real_platform().now();
- if (routers.size() > 1) routers = {batch.peer};
+        heard = real_platform().now();
+        if (routers.size() > 1) routers = {batch.peer};
       });
     }
     if (client.removed_by() != 0) throw NodeRemoved(client.removed_by());

@@ -18,6 +18,7 @@ struct NodeRemoved : InputError {
 /// or if the version is not one that the bundle's key has signed.
 Version fetch_version(const Address& router, const BundleFile& bundle, Duration patience);
 /// Likewise, from the first of these that has a newer version than `known`. They are all IPv4, or all IPv6.
-Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience, std::uint64_t known, const std::stop_token& stop);
+Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience,
+                      std::uint64_t known, const std::stop_token& stop);
 
 }  // namespace framelock

@@ -105,9 +105,11 @@ Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& ope
     const auto before = router->stills();
     // At a reload the old ones stay until all the new ones are ready.
     const auto take = [&](const Stills& so_far) {
-      if (before->are_to_come) router->set_stills({so_far.pictures, so_far.faults, true, next.digest}, platform.now());
+      if (before->are_to_come)
+        router->set_stills({so_far.pictures, so_far.faults, true, next.digest}, platform.now());
     };
-    router->set_stills(rtp::make_stills(next, *before, {[&] { return router->sources_on_air(); }, take}), platform.now());
+    router->set_stills(rtp::make_stills(next, *before, {[&] { return router->sources_on_air(); }, take}),
+                       platform.now());
   };
   const TokenKeeper tokens(*router, router->tokens());
   PageKeeper pages(*router);

@@ -32,7 +32,8 @@ std::map<std::string, NodeVersion> versions_at(const DeskClient& desk) {
     if (alarm["kind"] != "show_differs" || alarm["node"] == alarm["subject"]) continue;
     const NodeVersion* const witness = lookup(versions, alarm["node"].get<std::string>());
     NodeVersion* const subject = lookup(versions, alarm["subject"].get<std::string>());
-    if (witness != nullptr && subject != nullptr && witness->role == "router" && witness->number == subject->number)
+    if (witness != nullptr && subject != nullptr && witness->role == "router" &&
+        witness->number == subject->number)
       subject->has_other_file = true;
   }
   return versions;
@@ -40,7 +41,7 @@ std::map<std::string, NodeVersion> versions_at(const DeskClient& desk) {
 
 struct Spread {
   std::vector<std::string> behind;
-  std::vector<std::string> fresh;  ///< The file adds them, so they cannot have it until they are started.
+  std::vector<std::string> fresh;   ///< The file adds them, so they cannot have it until they are started.
   std::vector<std::string> astray;  ///< They run a version that the routers have lost.
 };
 
@@ -85,24 +86,31 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
   fmt::print("{} of {} nodes have it.\n", show.nodes.size() - lacking, show.nodes.size());
   print_names("These take it when they next reach a router", spread.behind);
   print_names("These are new, and must join or be started", spread.fresh);
-  print_names("These run a version from before a restore, until `apply --force --start-catalogue` outranks it", spread.astray);
+  print_names(
+      "These run a version from before a restore, until `apply --force --start-catalogue` outranks it",
+      spread.astray);
 }
 
 bool has_no_version(const DeskClient& desk) {
-  return std::ranges::none_of(versions_at(desk), [](const auto& node) { return node.second.role == "desk" && node.second.number > 0; });
+  return std::ranges::none_of(versions_at(desk), [](const auto& node) {
+    return node.second.role == "desk" && node.second.number > 0;
+  });
 }
 
 std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known) {
   std::uint64_t highest = known;
   for (const auto& [name, node] : versions_at(desk)) {
-    if (catalogue_era_of(node.number) <= catalogue_era_of(known) + kMostForgottenOrders) highest = std::max(highest, node.number);
+    if (catalogue_era_of(node.number) <= catalogue_era_of(known) + kMostForgottenOrders)
+      highest = std::max(highest, node.number);
   }
   return highest;
 }
 
 std::uint64_t version_to_outrank(const DeskClient& desk, std::uint64_t in_force) {
   // A router's later version is on its way to the desk, and overtakes the order.
-  const auto is_router_ahead = [&](const auto& node) { return node.second.role == "router" && node.second.number > in_force; };
+  const auto is_router_ahead = [&](const auto& node) {
+    return node.second.role == "router" && node.second.number > in_force;
+  };
   if (std::ranges::any_of(versions_at(desk), is_router_ahead)) return in_force;
   const std::uint64_t highest = highest_version(desk, in_force);
   return catalogue_era_of(highest) > catalogue_era_of(in_force) ? highest : in_force;

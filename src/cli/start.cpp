@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "cli/stranding.h"
 #include "desk/start_orders.h"
 
 namespace framelock {
@@ -31,8 +32,11 @@ std::set<std::string> obstacles(const json& status, const std::string& productio
 
 }  // namespace
 
-void order_start(const DeskClient& desk, const std::string& production, bool as_json) {
-  json answer = desk.post("/v1/starts", {{"production", production}});
+void order_start(const DeskClient& desk, const std::string& production, const std::string& survivor,
+                 bool as_json) {
+  json order{{"production", production}};
+  if (!survivor.empty()) order["survivor"] = survivor;
+  json answer = desk.post("/v1/starts", order);
   const std::string name = answer.at("production");
   const std::string query =
       fmt::format("production=%{:02x}", fmt::join(Buffer(name.begin(), name.end()), "%"));
@@ -55,6 +59,9 @@ void order_start(const DeskClient& desk, const std::string& production, bool as_
   } else {
     fmt::print("{} has not started, and the order has lapsed. Give it again once this is mended:\n", name);
     for (const json& obstacle : answer["obstacles"]) fmt::print("  {}\n", obstacle.get<std::string>());
+    if (!survivor.empty())
+      fmt::print("Only {0} has its schedule. To start without that, stop {0}, and run `framelock start`.\n",
+                 survivor);
   }
   if (!has_started) throw CLI::RuntimeError(1);
 }
@@ -66,8 +73,10 @@ void add_start(CLI::App& app) {
   const CLI::Option* as_json = command->add_flag("--json")->description("Print the outcome as JSON");
   const CLI::Option* production = command->add_option("production", "Such as world")->required();
   command->callback([=] {
-    order_catalogue_if_it_waits(*desk);
-    order_start(*desk, production->as<std::string>(), as_json->count() > 0);
+    const auto name = production->as<std::string>();
+    const std::string survivor = lone_survivor(*desk, name);
+    order_catalogue_if_it_waits(*desk, name);
+    order_start(*desk, name, survivor, as_json->count() > 0);
   });
 }
 

@@ -22,9 +22,9 @@ struct Roll {
   std::map<std::string, std::set<std::string>> answering_seats;
 };
 
-Roll call_roll(const DeskClient& desk) {
+Roll call_roll_once(const DeskClient& desk, std::set<std::string> have_answered) {
   const json status = json::parse(desk.get("/v1/status?metric=seat").body);
-  Roll roll;
+  Roll roll{.answering = std::move(have_answered)};
   for (const json& node : status.at("nodes")) {
     roll.known.insert(node.at("name"));
     if (node.at("up") == true) roll.answering.insert(node.at("name"));
@@ -37,6 +37,24 @@ Roll call_roll(const DeskClient& desk) {
     }
   }
   return roll;
+}
+
+/// One answer that is late must not cost an order.
+Roll call_roll(const DeskClient& desk) {
+  const Roll first = call_roll_once(desk, {});
+  return first.silent_seats.empty() ? first : call_roll_once(desk, first.answering);
+}
+
+std::set<std::string> removed_by(const Show& next, std::set<std::string> routers) {
+  std::erase_if(routers, [&](const std::string& name) {
+    return lookup_named(next.nodes, name) != nullptr || next.nodes.contains(id_of(name));
+  });
+  return routers;
+}
+
+std::string survivor_in(Roll& roll, const std::string& production) {
+  const std::set<std::string>& answering = roll.answering_seats[production];
+  return answering.size() == 1 ? *answering.begin() : "";
 }
 
 std::string describe_loss(const std::string& production, const std::set<std::string>& silent,
@@ -70,6 +88,11 @@ bool does_catalogue_wait(const DeskClient& desk) {
   return false;
 }
 
+std::string lone_survivor(const DeskClient& desk, const std::string& production) {
+  Roll roll = call_roll(desk);
+  return survivor_in(roll, production);
+}
+
 Stranding find_stranding(const DeskClient& desk, const Show& next) {
   Roll roll = call_roll(desk);
   const auto answers = [&](Id router) { return roll.answering.contains(next.name_of(router)); };
@@ -83,20 +106,25 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
     std::ranges::copy_if(production.wanted, std::back_inserter(others), answers);
     const std::set<std::string>& silent = roll.silent_seats[production.name];
     // These stop as they get the version, which is before the order.
-    std::set<std::string> removed = roll.answering_seats[production.name];
-    std::erase_if(removed, [&](const std::string& name) {
-      return lookup_named(next.nodes, name) != nullptr || next.nodes.contains(id_of(name));
-    });
-    if (silent.size() + removed.size() < 2 || std::ranges::count_if(production.wanted, may_answer) < 2) continue;
+    const std::set<std::string> removed = removed_by(next, roll.answering_seats[production.name]);
+    stranding.removes_survivor |= !silent.empty() && !removed.empty();
+    if (removed.empty()) stranding.survivors[production.name] = survivor_in(roll, production.name);
+    if (silent.size() + removed.size() < 2 || std::ranges::count_if(production.wanted, may_answer) < 2)
+      continue;
     stranding.productions.push_back(production.name);
     stranding.losses.push_back(describe_loss(production.name, silent, removed));
   }
   const std::set<std::string>& silent = roll.silent_seats[std::string(catalogue::kName)];
+  const bool loses_second =
+      silent.size() == 1 && !removed_by(next, roll.answering_seats[std::string(catalogue::kName)]).empty();
+  stranding.removes_survivor |= loses_second;
   // Its routers may answer and still wait, as when the power has failed in the middle of an earlier order.
-  if (silent.size() < 2 && (stranding.productions.empty() || !does_catalogue_wait(desk))) return stranding;
-  const std::string plight = silent.size() < 2
-                                 ? "cannot start from its routers' disks"
-                                 : fmt::format("is held by {}, which do not answer", fmt::join(silent, ", "));
+  if (silent.size() < 2 && !loses_second && (stranding.productions.empty() || !does_catalogue_wait(desk)))
+    return stranding;
+  const std::string plight =
+      loses_second        ? fmt::format("loses a router while {} does not answer", *silent.begin())
+      : silent.size() < 2 ? "cannot start from its routers' disks"
+                          : fmt::format("is held by {}, which do not answer", fmt::join(silent, ", "));
   stranding.losses.push_back(fmt::format(
       "the catalogue {}, so it needs an order, which drops any version that this desk lacks", plight));
   for (const Id hub : next.hub_order)

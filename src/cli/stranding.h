@@ -13,11 +13,18 @@ struct Stranding {
   std::optional<Routers> catalogue;
   /// A sentence for each of those, with what an order would lose.
   std::vector<std::string> losses;
+  /// By production: the one of its routers that answers, and stays.
+  std::map<std::string, std::string> survivors;
+  /// The file removes a seat's router beside one that does not answer.
+  bool removes_survivor = false;
 };
 
 /// Whether the catalogue's routers say that it needs an order. Routers that have just started take a few
 /// seconds to say so.
 bool does_catalogue_wait(const DeskClient& desk);
+
+/// Empty unless just one of the production's three routers answers.
+std::string lone_survivor(const DeskClient& desk, const std::string& production);
 
 /// Asks the desk who has the seats, and who answers.
 Stranding find_stranding(const DeskClient& desk, const Show& next);

@@ -74,7 +74,8 @@ void VersionSearch::ask(std::uint64_t known, const ShowIdentity& identity) try {
     try {
       Parts parts;
       const VersionListing listing = take_apart(fetch_version(routers, bundle, 600ms, known, stop), parts);
-      node_.post([&node = node_, listing, parts](MonoTime now) { node.versions().offer(now, listing, parts); });
+      node_.post(
+          [&node = node_, listing, parts](MonoTime now) { node.versions().offer(now, listing, parts); });
     } catch (const NodeRemoved& removal) {
       removed_by_ = removal.version;
     } catch (const std::exception& error) {

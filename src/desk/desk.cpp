@@ -109,9 +109,9 @@ void Desk::fetch_as_run(MonoTime now, const AsRunRequest& request, std::function
   parts_->as_run.fetch(now, request, std::move(done));
 }
 
-void Desk::order_start(MonoTime now, Id production) {
+void Desk::order_start(MonoTime now, Id production, Id survivor) {
   parts_->views.watch(now, production);
-  parts_->orders.give(now, production);
+  parts_->orders.give(now, production, survivor);
 }
 
 void Desk::on_show(MonoTime now) {

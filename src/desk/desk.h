@@ -91,7 +91,7 @@ class Desk final : public Node {
   void fetch_as_run(MonoTime now, const AsRunRequest& request, std::function<void(AsRunResult)> done);
 
   /// Tells routers that raise `start_needs_order` to start from the one disk that still holds a schedule.
-  void order_start(MonoTime now, Id production);
+  void order_start(MonoTime now, Id production, Id survivor = {});
 
  private:
   void on_show(MonoTime now) override;

@@ -12,7 +12,7 @@ class StartOrders {
 
   explicit StartOrders(Node& node) : node_(node) {}
 
-  void give(MonoTime now, Id production) { orders_[production] = {now, now}; }
+  void give(MonoTime now, Id production, Id survivor) { orders_[production] = {now, now, survivor}; }
 
   MonoTime poll(MonoTime now, const Latest<Views>& shared) {
     if (orders_.empty()) return kNever;
@@ -28,7 +28,7 @@ class StartOrders {
       if (now < order.due) continue;
       order.due = now + kEvery;
       for (const Id router : possible_routers(node_.show().productions.at(production)))
-        node_.send(now, router, Topic::kWatch, ViewRequest{production, StartOrder{}});
+        node_.send(now, router, Topic::kWatch, ViewRequest{production, StartOrder{order.survivor}});
       for (const Id router : node_.show().catalogue)
         node_.call(now, router, Topic::kWatch, ViewRequest{catalogue::kId, StartOrder{}});
     }
@@ -41,6 +41,7 @@ class StartOrders {
   struct Repeating {
     MonoTime due;
     MonoTime given;
+    Id survivor{};
   };
 
   Node& node_;

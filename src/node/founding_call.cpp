@@ -14,10 +14,12 @@ FoundingCall::FoundingCall(Node& node, MonoTime now, const std::array<Id, 3>& ro
       began_(now),
       ask_at_(now) {
   node.versions().parts().shelf().put(held_);
-  // No link opens to a router that this node's version lacks. So it goes first, and the routers fetch from it.
+  // No link opens to a router that this node's version lacks. So it goes first, and the routers fetch from
+  // it.
   const auto is_new = [&](Id router) { return !node.show().nodes.contains(router); };
   const auto is_silent = [&](Id router) { return router != node.self().id && !node.link(now, router).up; };
-  if (request_.file.follows() != 0 && std::ranges::any_of(routers, is_new) && std::ranges::count_if(routers, is_silent) >= 2)
+  if (request_.file.follows() != 0 && std::ranges::any_of(routers, is_new) &&
+      std::ranges::count_if(routers, is_silent) >= 2)
     node.versions().offer(now, request_.version(node.show().id), held_);
 }
 

@@ -53,20 +53,25 @@ std::optional<Buffer> JoinServer::answer(const Show& show, const std::shared_ptr
                                          Bytes request) {
   const auto header = read_control_header(request);
   const NodeConfig* const asker = header ? lookup(show.nodes, header->sender) : nullptr;
-  const KeyId* const departed = header && version ? lookup(version->file.pins.departed, header->sender) : nullptr;
+  const KeyId* const departed =
+      header && version ? lookup(version->file.pins.departed, header->sender) : nullptr;
   if (asker == nullptr && departed == nullptr) return std::nullopt;
   const KeyId key = departed != nullptr ? *departed : asker->key();
   const auto asked = open<Request>(keyring_, key, *header, request);
   if (!asked || asked->padding.size() < kPaddingBytes) return std::nullopt;
-  const auto send = [&](const Piece& piece) { return seal(keyring_, key, {self_, session_, ++counter_}, piece); };
-  if (departed != nullptr) return send({.asker = header->session, .number = version->number, .is_removed = true});
+  const auto send = [&](const Piece& piece) {
+    return seal(keyring_, key, {self_, session_, ++counter_}, piece);
+  };
+  if (departed != nullptr)
+    return send({.asker = header->session, .number = version->number, .is_removed = true});
   if (asked->known != 0 && (!version || version->number <= asked->known)) return std::nullopt;
   if (version && std::exchange(encoded_number_, version->number) != version->number)
     encoded_ = encode(*version);
 
   const Bytes rest = Bytes(encoded_).subspan(std::min<std::uint64_t>(asked->offset, encoded_.size()));
   const Bytes bytes = rest.first(std::min(rest.size(), kPieceBytes));
-  return send({header->session, encoded_number_, encoded_.size(), asked->offset, {bytes.begin(), bytes.end()}});
+  return send(
+      {header->session, encoded_number_, encoded_.size(), asked->offset, {bytes.begin(), bytes.end()}});
 }
 
 std::vector<Buffer> JoinClient::requests() {

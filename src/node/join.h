@@ -19,8 +19,9 @@ class JoinServer {
   JoinServer(Id self, Keyring keyring, Session session)
       : self_(self), keyring_(std::move(keyring)), session_(session) {}
 
-  /// Empty unless the request is from a node of the show, or one that it had. The answer is no longer than the request, so one
-  /// that is replayed from a false address gains its sender nothing. `version` may be null.
+  /// Empty unless the request is from a node of the show, or one that it had. The answer is no longer than
+  /// the request, so one that is replayed from a false address gains its sender nothing. `version` may be
+  /// null.
   std::optional<Buffer> answer(const Show& show, const std::shared_ptr<const Version>& version,
                                Bytes request);
 

@@ -50,7 +50,9 @@ void Seatings::seat_first_version() {
 bool Seatings::has_ended(Id schedule, const Seating& seating) const {
   if (schedule == catalogue::kId) return seating.era < catalogue_era_of(file_->version);
   const Production* production = lookup(file_->productions, schedule);
-  return production == nullptr || (production->added > 1 && seating.era < first_era(production->added));
+  // A later addition than the file's has been undone by a restore.
+  return production == nullptr || (production->added > 1 && seating.era < first_era(production->added)) ||
+         (file_->version != 0 && seating.era >= first_era(production->added + 1));
 }
 
 ShowPtr Seatings::take_show() {

@@ -126,7 +126,8 @@ std::optional<Id> Versions::choose_source(MonoTime now) {
   if (ahead_.empty()) return std::nullopt;
   if (std::ranges::includes(tried_, ahead_)) tried_.clear();
   const Id source = std::ranges::min(ahead_, {}, [&](Id peer) {
-    return std::tuple(tried_.contains(peer), node_.show().nodes.at(peer).role != Role::kRouter, node_.link(now, peer).delay);
+    return std::tuple(tried_.contains(peer), node_.show().nodes.at(peer).role != Role::kRouter,
+                      node_.link(now, peer).delay);
   });
   tried_.insert(source);
   return source;

@@ -111,7 +111,8 @@ void Productions::drop_idle_members(MonoTime now) {
   const auto is_busy = [](auto& member) { return member.is_saving() || member.usher().has_joined(); };
   if (keeper_ && !takes_part(now, catalogue::kId) && !is_busy(keeper_->member())) keeper_.reset();
   std::erase_if(members_, [&](const auto& member) {
-    if (takes_part(now, member.first) || is_busy(*member.second) || member.second->usher().holds_backup()) return false;
+    if (takes_part(now, member.first) || is_busy(*member.second) || member.second->usher().holds_backup())
+      return false;
     cut_lists_.erase(member.first);
     return changed_ = true;
   });

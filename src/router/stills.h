@@ -29,8 +29,11 @@ struct Stills {
     earlier = last.earlier;
     if (last.file == file) return;
     constexpr Duration kAdoptedWithin = 10s;
-    std::erase_if(earlier, [&](const auto& each) { return each->file == file || each->replaced_at < now - kMaxDelay - kAdoptedWithin; });
-    earlier.push_back(std::make_shared<const Stills>(Stills{.pictures = last.pictures, .file = last.file, .replaced_at = now}));
+    std::erase_if(earlier, [&](const auto& each) {
+      return each->file == file || each->replaced_at < now - kMaxDelay - kAdoptedWithin;
+    });
+    earlier.push_back(std::make_shared<const Stills>(
+        Stills{.pictures = last.pictures, .file = last.file, .replaced_at = now}));
   }
 
   bool has(const Output& output, Id still) const {

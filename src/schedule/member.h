@@ -218,7 +218,7 @@ class Member {
   Applicant applicant_;
   std::optional<MonoTime> starting_since_;
   bool is_fresh_copy_ = false;  ///< Until it has been judged whether that is a backup.
-  bool has_left_ = false;  ///< As in Starting, like the next.
+  bool has_left_ = false;       ///< As in Starting, like the next.
   std::vector<Milestone> desks_answered_;
   Life last_partner_;  ///< It has left to start with that process, whose router and it had outlasted the
                        ///< third.

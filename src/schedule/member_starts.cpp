@@ -74,7 +74,8 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   closing_ = may_found(now, conditions) ? std::optional(conditions.closed_by(now)) : std::nullopt;
   const bool has_saved_its_leaving =
       papers_.ticket != kNoTicket && !seats().place_of(papers_.ticket) && !seats().place_of(setup_.node);
-  // A copy of a store that had left already is no backup. What its router learns afterwards says nothing of it.
+  // A copy of a store that had left already is no backup. What its router learns afterwards says nothing of
+  // it.
   if (std::exchange(is_fresh_copy_, false) && !conditions.has_left) papers_.is_backup = true;
   if (std::ranges::any_of(callers_.current(), [&](const Caller* each) { return callers_.is_running(*each); }))
     papers_.is_backup = false;

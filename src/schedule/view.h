@@ -104,7 +104,9 @@ struct Heartbeat {
 };
 
 /// An engineer's order to start from the one disk that holds a schedule, though the other two are empty.
-struct StartOrder {};
+struct StartOrder {
+  Id survivor{};  ///< A seat's router that the engineer counts on, if any. No era begins without it.
+};
 
 /// Topic::kWatch.
 struct ViewRequest {

@@ -11,7 +11,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path note_of(const fs::path& secrets, ShowId show) { return secrets / ("show." + to_string(show) + ".version"); }
+fs::path note_of(const fs::path& secrets, ShowId show) {
+  return secrets / ("show." + to_string(show) + ".version");
+}
 
 std::optional<Version> read_note(const fs::path& note) try {
   const std::string bytes = read_text_file(note);
@@ -35,7 +37,8 @@ std::optional<Version> last_known_version(const fs::path& file, const Show& show
   std::optional<Version> last = newest_version_here(file);
   if (const std::optional<ShowKey> key = read_show_key(show.secrets)) {
     if (last && last->show != key->id) last.reset();
-    if (auto noted = read_note(note_of(show.secrets, key->id)); noted && (!last || noted->number > last->number))
+    if (auto noted = read_note(note_of(show.secrets, key->id));
+        noted && (!last || noted->number > last->number))
       last = std::move(noted);
   }
   return last && !why_unreadable(*last, file) ? last : std::nullopt;

@@ -163,8 +163,7 @@ NodeShow::Step NodeShow::take(Version version) {
   const std::string error = file_.error();
   read_own_file(is_first);
   ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
-  if (!next->nodes.contains(home_.node()))
-stop_as_removed(name, version_.number);
+  if (!next->nodes.contains(home_.node())) stop_as_removed(name, version_.number);
   if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
@@ -271,10 +270,11 @@ std::vector<Alarm> NodeShow::alarms(bool is_late) const {
                              show_->name_of(show_->catalogue[0]), show_->name_of(show_->catalogue[1]),
                              show_->name_of(show_->catalogue[2])));
   } else if (version_.number == 0 && is_late) {
-    status.alarm("no_version", name,
-                 "No router or desk has given it a version of the show. If they have moved, `framelock join` "
-                 "fetches it. If all their disks are lost, `framelock apply --force --start-catalogue` and then "
-                 "`framelock start` bring the show back. A show that has never run has yet to be founded.");
+    status.alarm(
+        "no_version", name,
+        "No router or desk has given it a version of the show. If they have moved, `framelock join` "
+        "fetches it. If all their disks are lost, `framelock apply --force --start-catalogue` and then "
+        "`framelock start` bring the show back. A show that has never run has yet to be founded.");
   }
   for (const std::string& host : is_late ? hosts_.unknown() : std::vector<std::string>())
     status.alarm("name_unknown", host,

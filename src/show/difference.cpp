@@ -152,7 +152,8 @@ Lines describe_difference(const ShowFile& from_file, const Show& from, const Sho
     if (was == nullptr) continue;
     const Production& production = to.productions.at(id);
     if (was->hub != production.hub && to_file.pins.hubs.contains(id))
-      lines.push_back(fmt::format("moves the home of {} from {} to {}", was->name, from.name_of(was->hub), to.name_of(production.hub)));
+      lines.push_back(fmt::format("moves the home of {} from {} to {}", was->name, from.name_of(was->hub),
+                                  to.name_of(production.hub)));
     compare_routers(was->name, from, was->routers, to, production.routers, lines);
   }
   compare_routers("the catalogue", from, from.catalogue, to, to.catalogue, lines);

@@ -78,7 +78,8 @@ void choose_timekeepers(Draft& draft, const Setting& hubs) {
     std::vector<Id> routers = show.sites.at(hub).routers;
     std::ranges::stable_sort(routers, {}, is_idle);
     for (const Id router : routers) {
-      if (!draft.node_tables.at(router)["timekeeper"]) by_rank.emplace(std::tuple(!spreads && is_idle(router), rank++, is_idle(router)), router);
+      if (!draft.node_tables.at(router)["timekeeper"])
+        by_rank.emplace(std::tuple(!spreads && is_idle(router), rank++, is_idle(router)), router);
     }
   }
   if (by_rank.empty()) hubs.fail("a show needs a [[hub.router]] that may keep the time");

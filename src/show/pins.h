@@ -30,8 +30,8 @@ struct Pins {
   std::map<Id, std::uint64_t> added;                          ///< As in Production.
   std::uint64_t additions = 0;    ///< How many files have added a production, this one included.
   std::map<Id, int> spare_ports;  ///< Of each node that has any.
-  std::map<Id, Id> hubs;  ///< The home hub of each production that names none.
-  std::map<Id, KeyId> departed;  ///< The nodes that files have removed, so that each can still be told so.
+  std::map<Id, Id> hubs;          ///< The home hub of each production that names none.
+  std::map<Id, KeyId> departed;   ///< The nodes that files have removed, so that each can still be told so.
 
   bool operator==(const Pins&) const = default;
 };

@@ -99,7 +99,9 @@ bool share_a_hub(const Show& show, const std::array<Id, 3>& routers) {
 }
 
 bool holds_production(const Show& show, Id router) {
-  return std::ranges::any_of(show.productions, [&](const auto& each) { return std::ranges::count(each.second.routers, router) > 0; });
+  return std::ranges::any_of(show.productions, [&](const auto& each) {
+    return std::ranges::count(each.second.routers, router) > 0;
+  });
 }
 
 std::array<Id, 3> choose_catalogue(const Show& show, std::array<Id, 3> kept, const std::set<Id>& vacated) {

@@ -3,10 +3,10 @@
 // must move no router's work: so no choice of router here depends on how many of those there are.
 #pragma once
 
-#include <set>
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "show/show.h"
 

@@ -379,7 +379,8 @@ void read_catalogue(Draft& draft, const Setting& file) {
   Show& show = draft.show;
   const Setting table = file["catalogue"];
   show.catalogue = table["routers"] ? read_routers<3>(show, table["routers"])
-                                    : choose_catalogue(show, still_routers(show, &draft.pins.catalogue), vacated_routers(show, draft.pins));
+                                    : choose_catalogue(show, still_routers(show, &draft.pins.catalogue),
+                                                       vacated_routers(show, draft.pins));
   show.wanted_catalogue = show.catalogue;
   show.are_catalogue_spares_named = static_cast<bool>(table["spares"]);
   show.catalogue_spares = read_spares(show, table["spares"], show.catalogue);

@@ -47,7 +47,10 @@ Draft read_if_possible(const ShowFile& file, const std::filesystem::path& origin
 
 Pins pins_of(const Draft& draft, const Pins& before) {
   const Show& show = draft.show;
-  Pins pins{.catalogue = show.catalogue, .destinations = destination_numbers(show), .hubs = draft.default_hubs, .departed = before.departed};
+  Pins pins{.catalogue = show.catalogue,
+            .destinations = destination_numbers(show),
+            .hubs = draft.default_hubs,
+            .departed = before.departed};
   std::erase_if(pins.departed, [&](const auto& node) { return show.nodes.contains(node.first); });
   pins.additions = std::max<std::uint64_t>(before.additions, 1);
   for (const auto& [id, production] : show.productions) {
@@ -61,8 +64,8 @@ Pins pins_of(const Draft& draft, const Pins& before) {
 
 /// Returns the draft too, so that the caller can find its stills.
 std::pair<ShowFile, Draft> pack(const std::string& text, const std::filesystem::path& origin,
-                               const ShowFile* in_force, const NameService& names,
-                               Reading reading = Reading::kNewFile) {
+                                const ShowFile* in_force, const NameService& names,
+                                Reading reading = Reading::kNewFile) {
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
@@ -111,14 +114,17 @@ bool is_approved(const FileListing& listing, ShowId show, const PublicKey& key) 
 ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, const NameService& names) {
   const Draft old = in_force != nullptr ? read_if_possible(*in_force, file) : Draft{};
   ShowFile before;
-  if (in_force != nullptr) before = {.hosts = in_force->hosts, .pins = in_force->pins, .show_key = in_force->show_key};
-  before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());  // 4.0.0 pinned none.
+  if (in_force != nullptr)
+    before = {.hosts = in_force->hosts, .pins = in_force->pins, .show_key = in_force->show_key};
+  before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());            // 4.0.0 pinned none.
   for (const auto& [id, node] : old.show.nodes) before.pins.departed[id] = node.key();  // Unless it stays.
   auto [packed, draft] = pack(read_text_file(file), file, &before, names);
   for (const auto& [id, still] : draft.show.stills) {
     if (still.file.empty()) continue;
     // A founding may be the upgrade of a show that has had the name.
-    if (const auto mistake = still.mistake_in_name(); mistake && !old.show.nodes.empty() && !old.show.stills.contains(id)) throw InputError(*mistake);
+    if (const auto mistake = still.mistake_in_name();
+        mistake && !old.show.nodes.empty() && !old.show.stills.contains(id))
+      throw InputError(*mistake);
     try {
       const std::string bytes = read_text_file(still.file);
       packed.stills[still.name].assign(bytes.begin(), bytes.end());

@@ -93,8 +93,8 @@ TEST_F(StillsTest, OneThatGoesOnAirIsMadeNextAndHandedOverAtOnce) {
                               had_it.push_back(so_far.pictures.contains({kOutput, on_air}));
                             }};
   make_stills(*show_with(R"(["a.jpg", "b.jpg", "c.jpg", "d.jpg"])"), {}, wanted);
-  // Each is also made for the outputs that have no format.
-  EXPECT_THAT(had_it, ElementsAre(false, true, true, true, true, true, true, true));
+  // Each is also made for the outputs that have no format. Both pictures of the one on air come in one turn.
+  EXPECT_THAT(had_it, ElementsAre(false, true, true, true, true, true, true));
 }
 
 TEST_F(StillsTest, OneThatIsOnAirWaitsForOneOtherAtMost) {

@@ -4,6 +4,7 @@
 #include "show/shows.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
+#include "wire/port.h"
 
 namespace framelock {
 namespace {
@@ -55,6 +56,14 @@ TEST_F(Versions, MoveOnlyTheSeatsThatTheFileMoves) {
   EXPECT_THAT(routers(renamed + "hub = \"oslo\"\n" + hubs), ElementsAre("oslo/r1", "madrid/r1", "london/r1"));
   EXPECT_THAT(routers(renamed + "hub = \"madrid\"\nsurvive = \"router\"\n" + hubs),
               ElementsAre("madrid/r2", "madrid/r1", "madrid/r3"));
+}
+
+TEST_F(Versions, GainNoSignedMemberWithinOneVersionOfTheWire) {
+  using boost::pfr::tuple_size_v;
+  EXPECT_THAT((std::vector<std::size_t>{kWireVersion, tuple_size_v<ShowFile>, tuple_size_v<Approval>,
+                                        tuple_size_v<Pins>, tuple_size_v<DestinationNumber>,
+                                        tuple_size_v<Edits>, tuple_size_v<Edit>}),
+              ElementsAre(6, 7, 7, 9, 4, 2, 4));
 }
 
 TEST_F(Versions, KeepWorkersUntilTheFileGivesThem) {

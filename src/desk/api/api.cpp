@@ -101,8 +101,9 @@ void Api::post_command(const Call& call) {
 }
 
 void Api::post_start(const Call& call) {
-  const Id production = read_start(*context_.desk_handle.show(), call.grant, parse_object(call.request.body));
-  context_.desk_handle.order_start(production);
+  const auto [production, survivor] =
+      read_start(*context_.desk_handle.show(), call.grant, parse_object(call.request.body));
+  context_.desk_handle.order_start(production, survivor);
   call.reply(http::json_response(202, {{"production", context_.desk_handle.show()->name_of(production)}}));
 }
 
@@ -136,8 +137,11 @@ void Api::serve_pages(const Call& call) {
 void Api::get_clock(const Call& call) {
   const Snapshot snapshot = context_.desk_handle.snapshot();
   const Rate rate = snapshot.show->rate;
-  call.reply(json_text_response(fmt::format(R"({{{},"rate":{{"frames":{},"seconds":{}}}}})",
-                                            clock_fields(snapshot), rate.frames, rate.seconds)));
+  http::Response response = json_text_response(fmt::format(
+      R"({{{},"rate":{{"frames":{},"seconds":{}}}}})", clock_fields(snapshot), rate.frames, rate.seconds));
+  response.headers["framelock-operator"] =
+      Json(call.grant.name).dump(-1, ' ', true, Json::error_handler_t::replace);
+  call.reply(std::move(response));
 }
 
 void Api::get_show(const Call& call) {

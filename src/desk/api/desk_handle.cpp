@@ -69,8 +69,8 @@ void DeskHandle::submit(Press press, ArrivedAt arrived, std::function<void(const
   });
 }
 
-void DeskHandle::order_start(Id production) {
-  desk_.post([this, production](MonoTime now) { desk_.order_start(now, production); });
+void DeskHandle::order_start(Id production, Id survivor) {
+  desk_.post([this, production, survivor](MonoTime now) { desk_.order_start(now, production, survivor); });
 }
 
 void DeskHandle::edit_pages(std::string operator_name, PageEdits edits, DeskPages::Done done) {

@@ -51,7 +51,7 @@ class DeskHandle {
   ShowTime best_time() const { return snapshot().time.value_or(clock_.wall()); }
 
   void submit(Press press, ArrivedAt arrived, std::function<void(const Answer&)> done);
-  void order_start(Id production);
+  void order_start(Id production, Id survivor);
   void edit_pages(std::string operator_name, PageEdits edits, DeskPages::Done done);
   /// Keeps a production's view and its receivers' reports coming for as long as this is called now and then.
   void follow(Id production);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "desk/api/json_text.h"
+#include "show/seats.h"
 #include "show/sources.h"
 #include "time/timecode.h"
 
@@ -561,14 +562,19 @@ PageEdits read_pages(const Show& show, const Grant& grant, const Json& body) {
   return {std::move(pages), made_from};
 }
 
-Id read_start(const Show& show, const Grant& grant, const Json& body) {
+std::pair<Id, Id> read_start(const Show& show, const Grant& grant, const Json& body) {
   Fields fields(body, "");
   if (const std::string name = fields.text("production"); !grant.may_cut(name))
     refuse_production(grant, name);
   const Id production = read_production(show, fields);
+  const std::string name = fields.find("survivor") != nullptr ? fields.text("survivor") : "";
   fields.reject_unknown_keys();
   require_supervisor(grant, "order a start");
-  return production;
+  if (name.empty()) return {production, Id{}};
+  for (const Id router : possible_routers(show.productions.at(production))) {
+    if (show.name_of(router) == name) return {production, router};
+  }
+  reject("survivor", "it must be one of the production's routers");
 }
 
 Query::Query(std::string_view target, std::initializer_list<std::string_view> known_keys) {

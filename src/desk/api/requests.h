@@ -41,8 +41,8 @@ std::vector<Id> read_meters(const Show& show, const Grant& grant, const Json& bo
 std::optional<Tap> read_listen(const Show& show, const Grant& grant, const Json& body);
 /// Pages to save. One with no cameras is to be deleted.
 PageEdits read_pages(const Show& show, const Grant& grant, const Json& body);
-/// The production that a supervisor orders to start.
-Id read_start(const Show& show, const Grant& grant, const Json& body);
+/// The production that a supervisor orders to start, and StartOrder::survivor.
+std::pair<Id, Id> read_start(const Show& show, const Grant& grant, const Json& body);
 
 /// The part of a request's target after the '?'.
 class Query {

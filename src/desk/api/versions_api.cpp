@@ -33,8 +33,8 @@ void VersionsApi::get(const Grant& grant, const http::Reply& reply) {
     throw ApiError(
         503, "no_version",
         "this desk has no version of the show. If every router has lost its disk too, "
- "`framelock apply --force --start-catalogue` brings it back. Only if the show has never run, "
- "`framelock apply --new` founds it");
+        "`framelock apply --force --start-catalogue` brings it back. Only if the show has never run, "
+        "`framelock apply --new` founds it");
   }
   render_(
       [version] {

@@ -83,6 +83,13 @@ std::vector<catalogue::Entry> EraCaller::entries(MonoTime now, const Show& show,
       era.tickets.at(place) = heard->request.ticket;
       ++tickets;
     }
+    const auto misses_survivor = [&](const auto& each) {
+      const Id survivor = each.second.request.survivor;
+      const auto* const place = std::ranges::find(era.routers, survivor);
+      return is_among(production.routers, survivor) &&
+             (place == era.routers.end() || era.tickets.at(place - era.routers.begin()) == kNoTicket);
+    };
+    if (std::ranges::any_of(gathering.routers, misses_survivor)) continue;
     if (tickets == era.routers.size() || (tickets == 2 && now >= gathering.due_since + kWaitForThird))
       entries.emplace_back(catalogue::RecordEra{id, era_of(state, id).number, era});
   }

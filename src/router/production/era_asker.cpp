@@ -35,12 +35,13 @@ void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
   doubted_since_ = now;
 }
 
-void EraAsker::order(MonoTime now) {
+void EraAsker::order(MonoTime now, Id survivor) {
   // Its tickets are good, so it needs no catalogue.
   if (schedule::needs_only_consent(member_.doubt())) return member_.give_order();
   const bool is_superseded = member_.votes() && usher_.is_superseded(now);
   if (!needs_order(now) && !is_superseded) return;
-  to_outrank_ = is_superseded ? usher_.era_at_media_peers() : 0;
+  to_outrank_ = is_superseded || usher_.is_outdated(now) ? usher_.era_at_media_peers() : 0;
+  survivor_ = survivor;
   ordered_until_ = now + kOrderLasts;
   ordered_in_ = member_.papers().era;
 }
@@ -73,7 +74,8 @@ MonoTime EraAsker::poll(MonoTime now) {
                            .era = is_ordered ? std::max(papers.era, to_outrank_) : papers.era,
                            .drawn_for = papers.drawn.era,
                            .ticket = member_.drawn_ticket().value_or(kNoTicket),
-                           .is_ordered = is_ordered};
+                           .is_ordered = is_ordered,
+                           .survivor = is_ordered ? survivor_ : Id{}};
   for (const Id router : node_.show().catalogue) node_.call(now, router, Topic::kEraRequest, request);
   return ask_at_ = now + kAskEvery;
 }

@@ -14,7 +14,7 @@ class EraAsker {
 
   void hear(MonoTime now, Id router, const EraReply& reply);
   /// An engineer's order. It does nothing unless one is needed.
-  void order(MonoTime now);
+  void order(MonoTime now, Id survivor);
   MonoTime poll(MonoTime now);
 
   /// The member cannot start, and the catalogue is not about to start it.
@@ -32,6 +32,7 @@ class EraAsker {
   MonoTime doubted_since_;  ///< Or since an era was last called for.
   MonoTime ordered_until_ = MonoTime::min();
   std::uint64_t ordered_in_ = 0;  ///< The order is spent once there is a later era.
+  Id survivor_{};                 ///< As in StartOrder.
   std::uint64_t to_outrank_ = 0;  ///< The era that had superseded this one when the order came, if any.
 };
 

@@ -111,7 +111,7 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
   if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
     if (!usher_.is_superseded(now)) watchers_.on_watch(now, desk, *watch);
   } else {
-    era_asker_.order(now);
+    era_asker_.order(now, std::get<StartOrder>(inquiry.what).survivor);
   }
 }
 

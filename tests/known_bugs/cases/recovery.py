@@ -197,7 +197,7 @@ def two_dead_routers_and_two_that_are_new():
         show.write(text)
         show.start("a/r4", "a/r5")
         time.sleep(2)
-        show.changes(text, "--force", "--start-catalogue")
+        show.changes(text, "--force", "--restart")
         show.is_back()
         show.grows()
 

@@ -1,0 +1,13 @@
+# No forced move to routers that the file added
+
+**Found by** the test of seats.
+
+**How it showed.** Each `apply --force --start-catalogue` ended in "Unknown".
+
+**Cause.** A link opens only between nodes of the version in use, so the desk could not call them.
+
+**Fix.** For such an order the desk takes the signed version first, and the routers fetch it from there. `apply --force` counts new routers as able to start.
+
+**Test.** `no_forced_move_to_routers_that_are_new`, and `recovery dead_hub_and_routers_that_are_new`.
+
+**Cost.** Such an order is in force before any router has agreed. If the new ones are not running, it must be given again.
