@@ -145,9 +145,16 @@ std::vector<Id> Usher::out_of_reach(MonoTime now) const {
   return routers;
 }
 
+/// A router that the file has removed still has its seat, though the show names another in its place.
+bool Usher::lacks_two_seats(MonoTime now) const {
+  const auto is_away = [&](Id router) { return router != Id{} && !is_here(now, router); };
+  return out_of_reach(now).size() >= 2 ||
+         std::ranges::count_if(node_.seatings().of(production_->id).routers, is_away) >= 2;
+}
+
 bool Usher::is_stranded(MonoTime now) const {
   const auto here = [&](Id router) { return is_here(now, router); };
-  return now > quorum_at_ + kStrandedAfter && !is_running(now) && out_of_reach(now).size() >= 2 &&
+  return now > quorum_at_ + kStrandedAfter && !is_running(now) && lacks_two_seats(now) &&
          std::ranges::count_if(starters_of(*production_, here), here) >= 2;
 }
 
@@ -272,7 +279,7 @@ void Usher::look_for_starters(MonoTime now) {
   for (const Routers& routers : {production_->routers, wanted_}) {
     for (const Id router : routers) node_.keep(now, router, Attention::kSteady);
   }
-  if (out_of_reach(now).size() < 2) quorum_at_ = now;
+  if (!lacks_two_seats(now)) quorum_at_ = now;
   // Two that were only called must not keep each other.
   if (!is_seated() && !is_among(wanted_, node_.self().id)) return;
   const Routers seated = member_.state().seats.routers();

@@ -69,6 +69,7 @@ class Usher {
     bool is_disk_stuck = false;
   };
 
+  bool lacks_two_seats(MonoTime now) const;
   bool is_here(MonoTime now, Id router) const;
   bool may_start(MonoTime now) const;
   void tell_node(MonoTime now, Seating seating);

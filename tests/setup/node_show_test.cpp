@@ -151,7 +151,7 @@ TEST_F(NewFolder, IsFoundedByARouterBesideTheKeyAndOnlyOnce) {
   fs::remove_all(scratch / "stores");
   start("london/r1");
   EXPECT_FALSE(request) << "an empty store is no first start";
-  EXPECT_THAT(alarms(), HasSubstr("framelock apply --new"));
+  EXPECT_THAT(alarms(), HasSubstr("has yet to be founded"));
 }
 
 TEST_F(NewFolder, IsNotFoundedWithoutItsKey) {
