@@ -188,7 +188,9 @@ std::string ProductionMember::explain_order(MonoTime now) const {
         "that are here, which {}.",
         list_names(node_.show(), away), loss_by_order(away.size()));
   } else if (usher_.is_stranded(now)) {
-    text = "Two of the routers that held it have been removed, or do not answer. Order a start on those that are here.";
+    text =
+        "Two of the routers that held it have been removed, or do not answer. Order a start on those that "
+        "are here.";
   } else if (const NodeConfig* leaver = lookup(node_.show().nodes, member_.leaver().value_or(Id{}))) {
     text = fmt::format(
         "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
