@@ -44,6 +44,11 @@ struct FoundingRequest {
   ShowTime time;
   bool is_agreed = false;  ///< Enough routers are ready, so each is to take the file and draw a ticket.
   std::optional<Era> era;
+
+  VersionListing version(ShowId show) const {
+    return {
+        .show = show, .number = version_after_order(file.follows()), .file = file.file, .applied_at = time};
+  }
 };
 
 /// How a file compares with the one that a router last ran under an earlier release.
@@ -65,6 +70,7 @@ struct EraRequest {
   std::uint64_t drawn_for = 0;  ///< The latest for which it has drawn a ticket.
   Ticket ticket{};              ///< That one, once it is on disk.
   bool is_ordered = false;      ///< An engineer has ordered a start since `era`.
+  Id survivor{};                ///< As in that StartOrder.
 };
 
 /// Topic::kEra.
