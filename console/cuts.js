@@ -73,7 +73,7 @@ export class CutList {
     const byCommand = new Map();
     for (const { name, bookings } of outputs) {
       for (const booking of bookings) {
-        const key = `${booking.sequence} ${booking.sender}`;
+        const key = `${booking.frame} ${booking.sequence} ${booking.sender}`;
         const [others, shot] = [byCommand.get(key), booking.changes ?? booking.cameras];
         const own = describeCut(name, { ...booking, cameras: shot });
         byCommand.set(key, {

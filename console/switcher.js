@@ -379,9 +379,11 @@ export class Switcher {
 
   /** @param {Cut} booking @param {Changes} changes @param {string} what */
   async cancel(booking, changes, what) {
-    const { sender, sequence } = booking;
+    const { sender, sequence, frame } = booking;
     const fields = { production: this.chosen.production, booking: { sender, sequence } };
-    const answer = await this.#desk.command("cancel", fields);
+    let answer = await this.#desk.command("cancel", fields);
+    if (answer.reason?.includes("cancel by frame"))
+      answer = await this.#desk.command("cancel", { output: Object.keys(changes)[0], frame });
     this.onAnswer(`cancel ${what} at ${this.#desk.timeOf(booking)}`, this.#withHolders(answer, changes));
   }
 

@@ -16,6 +16,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kNewMark = "new";
+
 /// Damage that raised a version would spread to every router, but for the checksum.
 struct PageFile {
   std::uint64_t checksum = 0;
@@ -73,6 +75,14 @@ void PageFolder::write(const std::string& file, const PageBook& book) const {
   const Buffer encoded = encode(book);
   const Buffer bytes = encode(PageFile{checksum_of(encoded), encoded});
   write_private_file(folder_ / file, std::string(bytes.begin(), bytes.end()));
+}
+
+bool PageFolder::is_new() const { return files().empty() || fs::exists(folder_ / kNewMark); }
+
+void PageFolder::set_new(bool is_new) const {
+  if (fs::exists(folder_ / kNewMark) == is_new) return;
+  if (is_new) return write_private_file(folder_ / kNewMark, "");
+  fs::remove(folder_ / kNewMark);
 }
 
 void PageFolder::sync() const {

@@ -20,6 +20,9 @@ class PageFolder {
   PageBook read(const std::string& file) const;
   /// Returns once it is on the disk. Throws if it cannot be saved.
   void write(const std::string& file, const PageBook& book) const;
+  /// Whether it has no book, or has had the mark since then.
+  bool is_new() const;
+  void set_new(bool is_new) const;
   /// Puts on the disk the name of any file whose writing failed or was cut short. Throws if it cannot.
   void sync() const;
 

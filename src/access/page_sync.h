@@ -29,6 +29,7 @@ class PageSync {
   };
 
   PageBook keep(const std::string& file, const PageBook& offered);
+  void keep_or_hold(const std::string& file, const PageBook& offered);
   void note_change(const std::string& file);
   PageCopies copies_after(PageCursor asked);
   std::optional<PageMessage> take(Id from, const PageCopies& copies);
@@ -37,6 +38,8 @@ class PageSync {
   std::uint64_t run_;
   std::int64_t polls_ = 0;
   bool is_listed_ = false;
+  std::optional<bool> is_new_;  ///< As in PageExchange. Empty until the folder has been looked at.
+  bool has_read_all_ = false;
   bool is_synced_ = false;
   bool has_caught_up_ = false;
   std::uint64_t revision_ = 0;
@@ -45,6 +48,8 @@ class PageSync {
   std::map<Id, Source> sources_;                    ///< Those that have answered.
   /// By file, the digest of its last sound save. A write that fails may leave another book to be read.
   std::map<std::string, std::uint64_t> on_disk_;
+  /// The files that cannot be read, with what other routers have of each. They hold up no other file.
+  std::map<std::string, PageBook> unreadable_;
 };
 
 }  // namespace framelock

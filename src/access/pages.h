@@ -81,6 +81,8 @@ struct PageExchange {
   PageBook book;
   /// The router takes the offer only if this is the digest of its own book.
   std::optional<std::uint64_t> only_onto;
+  /// In an answer: the router's folder began empty, and some router has yet to be copied from.
+  bool is_from_new_disk = false;
 };
 
 /// A router asks another for the books that changed after that revision of that run's folder.

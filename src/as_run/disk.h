@@ -34,8 +34,10 @@ class AsRunDisk {
   virtual void refile(VolumeId volume, WindBack wind_back) = 0;
   /// Notes that the day has cuts which release 1.0.0 stored.
   virtual void mark_inherited(ShowTime day) = 0;
-  /// Deletes the oldest day that may go, if all of it is before this time. `done` is given what it had.
-  virtual void expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) = 0;
+  /// Deletes the oldest day that may go and is not `spared`, if all of it is before this time. `done` is
+  /// given what it had.
+  virtual void expire_a_day(ShowTime before, Inherited inherited, std::set<ShowTime> spared,
+                            std::function<void(Holdings)> done) = 0;
 };
 
 }  // namespace framelock

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "as_run/eras.h"
+#include "schedule/cold_start.h"
+
 namespace framelock {
 namespace {
 
@@ -17,11 +20,11 @@ constexpr std::size_t kLeastPageCuts = 16;
 
 }  // namespace
 
-AsRunFetch::AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request, const LogWitness& witness)
+AsRunFetch::AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request, DeskKnowledge knowledge)
     : node_(node),
       query_(request.query),
       partial_(request.partial),
-      witness_(witness),
+      knowledge_(std::move(knowledge)),
       began_(node.timebase().locked ? std::optional(node.timebase().show(now)) : std::nullopt),
       result_{.silent = request.silent} {
   for (const auto& [id, config] : node_.show().nodes) {
@@ -77,7 +80,7 @@ std::optional<MonoTime> AsRunFetch::poll(MonoTime now) {
 /// A desk that has just started goes by the routers' time. Their answers are later than the request.
 std::vector<std::string> AsRunFetch::doubted(const IndexByRouter& indexes) const {
   return doubted_productions(node_.show(), query_, began_.value_or(answered_.value_or(kEndOfTime)), indexes,
-                             witness_.seen());
+                             knowledge_);
 }
 
 void AsRunFetch::give_up_on_silent_routers(MonoTime now) {
@@ -177,8 +180,14 @@ std::string explain_doubts(const Show& show, const AsRunResult& result) {
   return fmt::format("{}", fmt::join(causes, "; "));
 }
 
-void AsRunFetches::fetch(MonoTime now, const AsRunRequest& request, Done done) {
-  fetches_.push_back({{node_, now, request, witness_}, std::move(done)});
+void AsRunFetches::fetch(MonoTime now, const AsRunRequest& request,
+                         std::span<const schedule::Milestone> answered, Done done) {
+  DeskKnowledge knowledge{.seen = witness_.seen(), .eras = eras_heard_of(node_)};
+  for (const schedule::Milestone& milestone : answered) {
+    std::uint64_t& commands = knowledge.answered[schedule::volume_of(milestone.generation)];
+    commands = std::max(commands, milestone.commands);
+  }
+  fetches_.push_back({{node_, now, request, std::move(knowledge)}, std::move(done)});
 }
 
 bool AsRunFetches::on_message(MonoTime now, const Message& message) {

@@ -6,6 +6,7 @@
 #include "as_run/request.h"
 #include "as_run/wholeness.h"
 #include "as_run/witness.h"
+#include "schedule/papers.h"
 
 namespace framelock {
 
@@ -14,7 +15,7 @@ namespace framelock {
 /// is read only as far as the merge has come, so the work follows the length of the answer.
 class AsRunFetch {
  public:
-  AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request, const LogWitness& witness);
+  AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request, DeskKnowledge knowledge);
 
   /// It takes from the answer, if that is to a question of its own.
   void on_answer(MonoTime now, Id router, std::uint64_t number, AsRunAnswer& answer);
@@ -47,7 +48,7 @@ class AsRunFetch {
   Node& node_;
   AsRunQuery query_;
   bool partial_;
-  const LogWitness& witness_;
+  DeskKnowledge knowledge_;
   std::optional<ShowTime> began_;     ///< If the desk had show time.
   std::optional<ShowTime> answered_;  ///< The latest time at which a router answered.
   IndexByRouter indexes_;             ///< Of the routers that have answered, and not fallen silent since.
@@ -65,7 +66,9 @@ class AsRunFetches {
 
   explicit AsRunFetches(Node& node) : node_(node), witness_(node) {}
 
-  void fetch(MonoTime now, const AsRunRequest& request, Done done);
+  /// `answered` is how far each generation had come at this desk's last answer in it.
+  void fetch(MonoTime now, const AsRunRequest& request, std::span<const schedule::Milestone> answered,
+             Done done);
   LogWitness& witness() { return witness_; }
   /// Takes Topic::kAsRun. False if it makes no sense.
   bool on_message(MonoTime now, const Message& message);

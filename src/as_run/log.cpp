@@ -1,6 +1,8 @@
 // The way of a row from the schedule to the disk.
 #include "as_run/log.h"
 
+#include "schedule/cold_start.h"
+
 namespace framelock {
 namespace {
 
@@ -14,6 +16,7 @@ AsRunLog::AsRunLog(Node& node, Records& records, AsRunDisk& disk)
       wording_(node.self().id),
       waiting_(node, records, disk),
       volumes_(records),
+      leftovers_(records),
       first_edition_(node.host().random()) {
   volumes_.learn(waiting_.rows().holdings());
 }
@@ -27,29 +30,58 @@ void AsRunLog::on_show() {
     held[id] = followed_[id];
     if (before && !before->productions.contains(id)) unstarted_.insert(production.name);
   }
+  if (before && time_) {
+    for (auto [id, volume] : volumes_.all()) {
+      volume.note_removal(*before, *show_, *time_);
+      volumes_.learn(volume);
+    }
+  }
+  if (std::ranges::any_of(followed_, [&](const auto& each) { return !held.contains(each.first); })) {
+    leftovers_.save();
+    volumes_.save();
+  }
   followed_ = std::move(held);
+  next_review_ = MonoTime::min();
   std::erase_if(unstarted_, [&](const std::string& name) { return followed(name) == nullptr; });
   peers_.ask_again();
 }
 
-void AsRunLog::follow(const Production& production, const ScheduleState& state, FrameNumber confirmed) {
+void AsRunLog::follow(const Production& production, const schedule::Ledger& ledger, FrameNumber confirmed) {
+  const ScheduleState& state = ledger.state;
   Followed& followed = followed_.at(production.id);
   followed.is_joined = confirmed >= 0 && !state.log.volumes.empty();
-  if (!followed.is_joined) return;
+  if (!followed.is_joined) {
+    if (std::exchange(followed.stopped_at, ledger.point()) != ledger.point())
+      note_stopped(production, ledger);
+    return;
+  }
   const VolumeHead before = followed.follower.head();
   const LogFollower::News news = followed.follower.follow(state, confirmed);
   const VolumeHead& head = followed.follower.head();
   if (head == before) return;
-  if (head.id != before.id) join(production, state.log);
+  if (head.id != before.id) join(production, ledger);
   if (news.has_skipped) peers_.ask_again();
-  volumes_.take_part({head, production.name, production.routers});
+  volumes_.take_part({.head = head,
+                      .production = production.name,
+                      .routers = production.routers,
+                      .commands = state.commands});
   for (const NumberedRow& numbered : news.rows) {
     if (AsRun row = wording_.word(production, numbered); !has(row)) waiting_.add(std::move(row));
   }
   waiting_.park();
 }
 
-void AsRunLog::join(const Production& production, const LogNumbers& log) {
+void AsRunLog::note_stopped(const Production& production, const schedule::Ledger& ledger) {
+  if (ledger.state.log.volumes.empty() || !ledger.has_run()) return;
+  volumes_.learn_commands(ledger.state.log.volumes.back().id, ledger.state.commands);
+  leftovers_.note(production, ledger, wording_);
+}
+
+void AsRunLog::join(const Production& production, const schedule::Ledger& ledger) {
+  const LogNumbers& log = ledger.state.log;
+  leftovers_.drop(log.volumes.back().id);
+  for (const VolumeHead& head : log.volumes) leftovers_.drop(head.previous);
+  leftovers_.save();
   unstarted_.erase(production.name);
   for (std::size_t next = 1; next < log.volumes.size(); ++next) {
     const VolumeHead& head = log.volumes[next - 1];
@@ -58,6 +90,8 @@ void AsRunLog::join(const Production& production, const LogNumbers& log) {
     volumes_.learn(
         {head, production.name, known != nullptr ? known->routers : production.routers, has_ended});
   }
+  for (const schedule::Milestone& end : ledger.ancestors)
+    volumes_.learn_commands(schedule::volume_of(end.generation), end.commands);
   next_review_ = MonoTime::min();
 }
 
@@ -101,8 +135,8 @@ Holdings AsRunLog::holdings() const {
 
 bool AsRunLog::has(const AsRun& row) const {
   const Volume* volume = lookup(volumes_.all(), row.volume);
-  return (volume != nullptr && row.number <= volume->expired) || (on_disk_ && on_disk_->holdings.has(row)) ||
-         waiting_.rows().holdings().has(row);
+  return (volume != nullptr && row.number <= volume->expired_by(time_.value_or(kEndOfTime))) ||
+         (on_disk_ && on_disk_->holdings.has(row)) || waiting_.rows().holdings().has(row);
 }
 
 const AsRunLog::Followed* AsRunLog::followed(const std::string& production) const {
@@ -139,7 +173,8 @@ bool AsRunLog::has_all_from(const Routers& keepers,
   // The silent one may be restarting, with the only copy of what is missing here.
   return silent.empty() || peers_.is_long_silent(silent.front()) ||
          std::ranges::none_of(volumes_.all(), [&](const auto& each) {
-           return is_meant(each.second.production) && !each.second.gaps(own.of(each.first).rows).empty();
+           return is_meant(each.second.production) &&
+                  !each.second.gaps(own.of(each.first).rows, *time_).empty();
          });
 }
 

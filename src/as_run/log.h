@@ -2,6 +2,7 @@
 
 #include "as_run/copier.h"
 #include "as_run/follower.h"
+#include "as_run/leftovers.h"
 #include "as_run/volume_list.h"
 #include "as_run/waiting_rows.h"
 #include "as_run/wording.h"
@@ -18,7 +19,7 @@ class AsRunLog {
   void on_show();
   /// Adds what has happened up to `confirmed`, which is negative unless the router is in a generation. Call
   /// it before the schedule's save of that turn is begun.
-  void follow(const Production& production, const ScheduleState& state, FrameNumber confirmed);
+  void follow(const Production& production, const schedule::Ledger& ledger, FrameNumber confirmed);
   /// What the schedule must be told, of the newest file and of earlier rows.
   std::map<Id, SoundRules> sounds_of(const Production& production, const ScheduleState& state) const {
     return wording_.sounds_of(production, state.log);
@@ -41,6 +42,7 @@ class AsRunLog {
     LogFollower follower;
     bool is_joined = false;
     bool follows_another_log = false;
+    schedule::Point stopped_at;  ///< Of the last ledger that it has seen outside a generation.
   };
 
   /// On disk, or on their way there.
@@ -50,12 +52,15 @@ class AsRunLog {
   bool has_all_from(const Routers& keepers, const std::function<bool(const std::string&)>& is_meant) const;
   const Followed* followed(const std::string& production) const;
   std::uint64_t edition() const;
-  void join(const Production& production, const LogNumbers& log);
+  void join(const Production& production, const schedule::Ledger& ledger);
+  void note_stopped(const Production& production, const schedule::Ledger& ledger);
 
   // log_upkeep.cpp
   void look_at_disk();
   void learn_from(const LogIndex& index);
   void review();
+  void review_eras(const Production& production, const VolumeHead& own);
+  void log_leftovers();
   std::map<VolumeId, bool> left_volumes() const;
   void end_left_volumes();
   std::vector<Wanted> wanted(const Holdings& own) const;
@@ -72,6 +77,7 @@ class AsRunLog {
   Wording wording_;
   WaitingRows waiting_;
   VolumeList volumes_;
+  Leftovers leftovers_;
   LogPeers peers_{node_};
   Copier copier_{node_, disk_, peers_};
   std::map<Id, Followed> followed_;  ///< By production.

@@ -1,4 +1,5 @@
 // What a router answers to desks and other routers.
+#include "as_run/eras.h"
 #include "as_run/log.h"
 
 namespace framelock {
@@ -28,8 +29,14 @@ void AsRunLog::answer(MonoTime now, Id asker, std::uint64_t number, const AsRunQ
   };
   // The rows that wait are read first, since they may move to the disk meanwhile.
   if (query != nullptr) {
-    disk_.read(*query, [reply, query = *query, waiting = waiting_.rows().read(*query)](AsRunPage saved) {
-      reply(join_pages(std::move(saved), waiting, query));
+    AsRunQuery wider = *query;
+    for (const auto& [id, volume] : volumes_.all()) {
+      const std::optional<WindBack>& back = volume.head.wind_back;
+      if (back && volume.head.last_row >= wider.search.from)
+        wider.search.filed_from = std::min(wider.search.filed_from, back->filed_at);
+    }
+    disk_.read(wider, [reply, wider, waiting = waiting_.rows().read(wider)](AsRunPage saved) {
+      reply(join_pages(std::move(saved), waiting, wider));
     });
     return;
   }
@@ -57,6 +64,7 @@ LogIndex AsRunLog::index_for(Id asker, const AsRunSearch& search) const {
   const bool is_search = show_->nodes.at(asker).role == Role::kDesk;
   std::set<std::string> in_full = search.productions;
   if (is_search) {
+    index.eras = eras_heard_of(node_);
     in_full = kept_by(*show_, volumes_.all(), node_.self().id);
     for (const auto& [id, held] : index.holdings.volumes) in_full.insert(held.production.name);
     std::erase_if(in_full, [&](const std::string& production) { return !is_sought(search, production); });

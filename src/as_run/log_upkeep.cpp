@@ -8,6 +8,16 @@ namespace {
 /// A day goes each hour and no faster, so clocks that are years ahead do not wipe the log.
 constexpr Duration kExpireEvery = 1h;
 
+/// Rows that were made after a later era had begun go just before it, so that an output's last row names what
+/// it carries. Each router must work out the same places, whatever other volumes it knows of.
+WindBack places_before(ShowTime era_began, const VolumeHead& superseded) {
+  constexpr Duration kRoom = 100ms;
+  constexpr int kCloserBy = 10'000'000;
+  const Duration later_by = superseded.started - era_began;
+  const Duration offset = later_by < 0ns ? -kRoom : later_by / kCloserBy % (kRoom / 2);
+  return {.to = era_began, .filed_at = era_began - kRoom + offset};
+}
+
 }  // namespace
 
 void AsRunLog::look_at_disk() {
@@ -46,6 +56,54 @@ void AsRunLog::review() {
     settled.is_past_known = true;
     volumes_.learn(settled);
   }
+  for (const auto& [id, followed] : followed_) {
+    if (followed.is_joined) review_eras(show_->productions.at(id), followed.follower.head());
+  }
+  log_leftovers();
+}
+
+void AsRunLog::review_eras(const Production& production, const VolumeHead& own) {
+  std::vector<const Volume*> its;
+  std::uint64_t reached = own.era;
+  for (const auto& [id, volume] : volumes_.all()) {
+    if (volume.production != production.name || volume.is_only_found() || volume.head.era > own.era) continue;
+    its.push_back(&volume);
+    if (volume.head.era == own.era) reached = std::max(reached, volume.outlasted);
+  }
+  // A catalogue that it has missed may have given an order.
+  const std::uint64_t least = least_era(production.added, show_->version);
+  if (least / kErasOfOneCatalogue == reached / kErasOfOneCatalogue + 1 && volumes_.all().contains(own.id))
+    volumes_.learn(Volume{.head = {.id = own.id}, .outlasted = least});
+
+  for (const Volume* volume : its) {
+    const VolumeHead& head = volume->head;
+    if (head.era == own.era) continue;
+    const VolumeHead* next = &own;
+    for (const Volume* later : its) {
+      if (later->head.era > head.era && later->head.started < next->started &&
+          (later->head.era == own.era || later->last_heard_of() > head.from))
+        next = &later->head;
+    }
+    if (head.last_row < next->started || (head.wind_back && head.wind_back->to <= next->started)) continue;
+    WindBack back = places_before(next->started, head);
+    // A production that has been added again cannot have run twice, so the clocks were wrong.
+    back.is_superseded = head.era / first_era(1) == next->era / first_era(1);
+    volumes_.learn(Volume{.head = {.id = head.id, .wind_back = back}});
+  }
+}
+
+void AsRunLog::log_leftovers() {
+  if (leftovers_.empty() || !time_ || !peers_.have_all_been_asked()) return;
+  const std::vector<AsRun> due = leftovers_.take_due(volumes_.all(), *time_);
+  for (const AsRun& row : due) {
+    if (!has(row)) waiting_.add(row);
+    volumes_.learn({{.id = row.volume, .rows = row.number, .last_row = row.time},
+                    row.production.name,
+                    row.production.routers,
+                    true});
+  }
+  waiting_.park();
+  if (!due.empty() || leftovers_.empty()) leftovers_.save();
 }
 
 std::map<VolumeId, bool> AsRunLog::left_volumes() const {
@@ -96,12 +154,11 @@ std::vector<Wanted> AsRunLog::wanted(const Holdings& own) const {
       const RowNumber last = is_live ? live->follower.head().rows : kForever;
       const auto want = [&, from = router, of = id](const RowRuns& offered, const RowRuns& held) {
         for (RowRun run : offered) {
-          run = {std::max(run.first, volume->expired + 1), std::min(run.last, last), run.first_time,
-                 run.last_time};
-          for (const RowRun& gap : gaps_in(run, held)) {
-            if (gap.last_time >= kept_from(*show_, *volume, time_.value_or(ShowTime())))
-              wanted.push_back({from, {of, gap.first, gap.last}, gap.last_time, volume->is_inherited});
-          }
+          run = {std::max(run.first, volume->expired_by(time_.value_or(kEndOfTime)) + 1),
+                 std::min(run.last, last), run.first_time, run.last_time};
+          // However old they seem, since the clocks may be wrong.
+          for (const RowRun& gap : gaps_in(run, held))
+            wanted.push_back({from, {of, gap.first, gap.last}, gap.last_time, volume->is_inherited});
         }
       };
       want(theirs.rows, own.of(id).rows);
@@ -133,7 +190,7 @@ bool AsRunLog::is_whole(const std::string& production, const Holdings& own,
     return volume.production == production && volume.last_heard_of() >= kept.from &&
            (has_silent_peer || std::ranges::any_of(volume.routers, is_silent)) &&
            std::ranges::any_of(unsure_times(volumes_.all(), volume, own.of(each.first).rows,
-                                            std::span(&head, head.id == each.first ? 1 : 0)),
+                                            std::span(&head, head.id == each.first ? 1 : 0), *time_),
                                [&](const TimeSpan& span) { return span.meets(kept); });
   });
 }
@@ -143,10 +200,17 @@ void AsRunLog::expire(MonoTime now) {
   if (now < *next_expiry_ || !time_ || !on_disk_) return;
   next_expiry_ = now + kExpireEvery;
   volumes_.forget_old(*show_, *time_, holdings());
+  // Nothing says which clocks were wrong, so a row that is dated ahead stays until that date is old too.
+  std::set<ShowTime> spared;
+  for (const auto& [id, volume] : volumes_.all()) {
+    if (const auto& back = volume.head.wind_back;
+        back && volume.head.last_row >= kept_from(*show_, volume, *time_))
+      spared.insert({day_of(back->filed_at), day_of(back->to - 1ns)});
+  }
   disk_.expire_a_day(
       *time_ - show_->as_run_life, show_->is_as_run_life_set ? Inherited::kExpires : Inherited::kStays,
-      [this](Holdings gone) {
-        node_.post([this, gone = std::move(gone)](MonoTime /*now*/) { volumes_.expire(gone); });
+      std::move(spared), [this, life = show_->as_run_life](Holdings gone) {
+        node_.post([this, life, gone = std::move(gone)](MonoTime /*now*/) { volumes_.expire(gone, life); });
       });
 }
 

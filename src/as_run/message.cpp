@@ -8,7 +8,7 @@ bool is_sound(const RowRange& range) { return range.first <= range.last && range
 
 bool is_sound(const AsRunQuery& query) {
   const AsRunSearch& search = query.search;
-  return is_in_log(search.from) && is_in_log(search.until) &&
+  return is_in_log(search.from) && is_in_log(search.until) && is_in_log(search.filed_from) &&
          (!query.after || is_in_log(query.after->first)) && query.most > 0 && query.most <= kMaxAsRunPage &&
          std::max({search.outputs.size(), search.sources.size(), search.operators.size()}) <=
              kMaxSearchedNames;
@@ -49,7 +49,9 @@ bool is_well_formed(const Volumes& volumes) {
   return std::ranges::all_of(volumes, [](const auto& each) {
     const auto& [id, volume] = each;
     return id == volume.head.id && is_well_formed(volume.head) && volume.expired <= kForever &&
-           is_in_log(volume.over_by.value_or(ShowTime()));
+           is_in_log(volume.over_by.value_or(ShowTime())) &&
+           is_in_log(volume.removed_at.value_or(ShowTime())) &&
+           std::ranges::all_of(volume.expiries, [](const auto& expiry) { return expiry.second <= kForever; });
   });
 }
 

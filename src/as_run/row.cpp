@@ -9,6 +9,12 @@ namespace {
 
 constexpr Id kLastId{std::numeric_limits<std::uint32_t>::max()};
 
+/// A shuffle is worded as in "v1/mix [v1/mix:1-2; v1/anna:1]".
+bool picks_from(const std::string& worded, const std::string& sound) {
+  return worded.ends_with(']') && (worded.find(" [" + sound + ':') != std::string::npos ||
+                                   worded.find("; " + sound + ':') != std::string::npos);
+}
+
 }  // namespace
 
 std::string NameOfTheDay::text() const {
@@ -30,6 +36,7 @@ bool AsRun::outranks(const AsRun& other) const {
 void AsRun::file_before(const WindBack& wind_back) {
   const ShowTime filed = std::min(wind_back.filed_at + Duration(number), wind_back.to - 1ns);
   dated_ahead += std::exchange(time, filed) - filed;
+  is_superseded |= wind_back.is_superseded;
 }
 
 void add_entry(std::map<AsRunPlace, AsRun>& log, AsRun entry) {
@@ -37,22 +44,29 @@ void add_entry(std::map<AsRunPlace, AsRun>& log, AsRun entry) {
   if (fresh || entry.outranks(held->second)) held->second = std::move(entry);
 }
 
-std::pair<ShowTime, ShowTime> AsRunSearch::times_at(Rate rate) const {
+std::pair<ShowTime, ShowTime> AsRunSearch::frames_at(Rate rate) const {
   const FrameNumber end = rate.frame_at(kEndOfTime) - 1;
-  return {std::max(from, rate.capture(std::clamp<FrameNumber>(first_frame, 0, end))),
-          std::min(until, rate.capture(std::clamp<FrameNumber>(last_frame, 0, end) + 1))};
+  return {rate.capture(std::clamp<FrameNumber>(first_frame, 0, end)),
+          rate.capture(std::clamp<FrameNumber>(last_frame, 0, end) + 1)};
+}
+
+std::pair<ShowTime, ShowTime> AsRunSearch::times_at(Rate rate) const {
+  const auto [first, end] = frames_at(rate);
+  return {std::min(std::max(from, first), filed_from), std::min(until, end)};
 }
 
 bool AsRunSearch::matches(const AsRun& entry) const {
   const auto has = [](const std::vector<NameOfTheDay>& wanted, const NameOfTheDay& thing) {
     return std::ranges::any_of(wanted, [&](const auto& one) {
-      return (one.id != Id{} && one.id == thing.id) || one.name == thing.name;
+      return (one.id != Id{} && one.id == thing.id) || one.name == thing.name ||
+             picks_from(thing.name, one.name);
     });
   };
-  const FrameNumber frame = entry.production.rate.frame_at(entry.time);
-  return entry.cause != RowCause::kBlank && entry.time >= from && entry.time < until &&
-         frame >= first_frame && frame <= last_frame &&
-         (productions.empty() || productions.contains(entry.production.name)) &&
+  const FrameNumber frame = entry.frame();
+  const auto is_in_time = [&](ShowTime time) { return time >= from && time < until; };
+  return entry.cause != RowCause::kBlank &&
+         (is_in_time(entry.time) || is_in_time(entry.time + entry.dated_ahead)) && frame >= first_frame &&
+         frame <= last_frame && (productions.empty() || productions.contains(entry.production.name)) &&
          (operators.empty() || operators.contains(entry.operator_name)) &&
          (outputs.empty() || has(outputs, entry.output)) &&
          (sources.empty() ||
@@ -60,7 +74,7 @@ bool AsRunSearch::matches(const AsRun& entry) const {
 }
 
 std::pair<AsRunPlace, AsRunPlace> AsRunQuery::bounds() const {
-  AsRunPlace low{search.from - 1ns, kLastId};
+  AsRunPlace low{std::min(search.from, search.filed_from) - 1ns, kLastId};
   AsRunPlace high{search.until, Id{}};
   if (after && newest_first) high = std::min(high, *after);
   if (after && !newest_first) low = std::max(low, *after);

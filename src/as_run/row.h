@@ -53,6 +53,7 @@ struct AsRun {
   /// Clocks that were wrong dated it so much later than `time`, which is then just before they were put
   /// right.
   Duration dated_ahead{};
+  bool is_superseded = false;  ///< As in WindBack, which is then why it is dated ahead.
 
   std::span<const NameOfTheDay> cameras() const {
     return std::span(sources).first(sources.size() - sound_levels);
@@ -85,7 +86,7 @@ inline constexpr std::size_t kMaxAsRunPage = 1000;
 inline constexpr std::size_t kMaxSearchedNames = 64;
 
 /// An entry must match every list that is not empty. A camera or output matches by its name or by its id, so
-/// a search finds its cuts from before a rename.
+/// a search finds its cuts from before a rename. A sound also matches where a shuffle picks a channel of it.
 struct AsRunSearch {
   ShowTime from;
   ShowTime until = kEndOfTime;  ///< Not included.
@@ -95,8 +96,13 @@ struct AsRunSearch {
   std::set<std::string> operators;
   FrameNumber first_frame = 0;  ///< At each entry's own rate.
   FrameNumber last_frame = kForever;
+  /// A router sets it. No row that is dated ahead has an earlier place. Such a row is found by its own frame
+  /// and date, and by the time of its place.
+  ShowTime filed_from = kEndOfTime;
 
-  /// The times that are left for entries at that rate: from the first, up to the second.
+  /// Those frames' times at that rate: from the first, up to the second.
+  std::pair<ShowTime, ShowTime> frames_at(Rate rate) const;
+  /// Likewise the places that are left for entries at that rate.
   std::pair<ShowTime, ShowTime> times_at(Rate rate) const;
   bool matches(const AsRun& entry) const;
 };

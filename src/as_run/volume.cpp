@@ -3,9 +3,49 @@
 #include "show/seats.h"
 
 namespace framelock {
+namespace {
 
-RowRuns Volume::gaps(const RowRuns& held) const {
-  return gaps_in({expired + 1, head.rows, head.from, head.last_row}, held);
+/// One is made in an hour at most, so clocks may be wrong for this many hours.
+constexpr std::size_t kMostExpiries = 100;
+
+void keep_earlier(std::optional<ShowTime>& time, const std::optional<ShowTime>& other) {
+  if (other) time = std::min(time.value_or(kEndOfTime), *other);
+}
+
+}  // namespace
+
+RowRuns Volume::gaps(const RowRuns& held, ShowTime now) const {
+  return gaps_in({expired_by(now) + 1, head.rows, head.from, head.last_row}, held);
+}
+
+RowNumber Volume::expired_by(ShowTime now) const {
+  RowNumber last = expired;
+  for (const auto& [due, number] : expiries) last = due <= now ? std::max(last, number) : last;
+  return last;
+}
+
+void Volume::note_expiry(ShowTime due, RowNumber last) {
+  expiries[due] = std::max(expiries[due], last);
+  if (expiries.size() > kMostExpiries)
+    expired = std::max(expired, expiries.extract(expiries.begin()).mapped());
+}
+
+void Volume::note_removal(const Show& before, const Show& after, ShowTime now) {
+  if (has_ended || lookup_named(after.productions, production) != nullptr) return;
+  const auto stays = [&](Id router) { return after.nodes.contains(router); };
+  const Production* was = lookup_named(before.productions, production);
+  if (was != nullptr && head.era < first_era(was->added + 1) && std::ranges::any_of(was->routers, stays))
+    keep_earlier(removed_at, now);
+  if (removed_at && std::ranges::none_of(routers, stays)) keep_earlier(over_by, now);
+}
+
+/// An order does not know the last volume, but its number tells the era that had it.
+bool Volume::may_follow(const Volume& earlier) const {
+  if (head.previous != kUnknownVolume) return head.previous == earlier.head.id;
+  return earlier.production == production && earlier.head.era < head.era &&
+         (is_just_before(earlier.head.era, head.era) ||
+          (earlier.outlasted > earlier.head.era && head.era % kErasOfOneCatalogue == 1 &&
+           head.era <= earlier.outlasted + kErasOfOneCatalogue + 1));
 }
 
 void Volume::merge(const Volume& other) {
@@ -28,11 +68,15 @@ void Volume::merge(const Volume& other) {
           .wind_back = was_wound_further ? theirs.wind_back : head.wind_back,
           .era = fixed.era};
   has_ended |= other.has_ended;
-  if (other.over_by) over_by = std::min(over_by.value_or(kEndOfTime), *other.over_by);
+  keep_earlier(over_by, other.over_by);
+  keep_earlier(removed_at, other.removed_at);
   is_past_known |= other.is_past_known;
   // The day of an upgrade has new volumes too.
   is_inherited = (is_inherited || other.is_inherited) && is_only_found();
   expired = std::max(expired, other.expired);
+  for (const auto& [due, last] : other.expiries) note_expiry(due, last);
+  commands = std::max(commands, other.commands);
+  outlasted = std::max(outlasted, other.outlasted);
 }
 
 ShowTime kept_from(const Show& show, const Volume& volume, ShowTime now) {

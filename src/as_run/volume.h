@@ -18,15 +18,30 @@ struct Volume {
   /// alone.
   bool is_past_known = false;
   bool is_inherited = false;  ///< As in HeldRows.
-  RowNumber expired = 0;      ///< Rows up to this one have been deleted for their age.
+  RowNumber expired = 0;      ///< Rows up to this one were deleted for their age long ago.
   /// All its routers were out of it by then, though they may not know how far it had come.
   std::optional<ShowTime> over_by;
+  /// The later deletions: from when the rows were too old, and the last of them. One that a wrong clock made
+  /// too soon is a loss until then.
+  std::map<ShowTime, RowNumber> expiries;
+  std::uint64_t commands = 0;  ///< The most that any router's schedule has had in it, as in ScheduleState.
+  /// `least_era` of the last catalogue under which it ran, if that is not the one that recorded its era.
+  std::uint64_t outlasted = 0;
+  /// Its production left the show then, and its routers did not, so its log is still owed.
+  std::optional<ShowTime> removed_at;
 
   /// No schedule has told of it, and only its rows have been seen. Those of older releases are all like that.
   bool is_only_found() const { return head.root == VolumeId{}; }
   ShowTime last_heard_of() const { return std::max(head.until, head.last_row); }
   /// The rows that should be in the log, and are not among `held`.
-  RowRuns gaps(const RowRuns& held) const;
+  RowRuns gaps(const RowRuns& held, ShowTime now) const;
+  /// Rows up to this one have been deleted, and are too old by now.
+  RowNumber expired_by(ShowTime now) const;
+  void note_expiry(ShowTime due, RowNumber last);
+  /// One show has just followed the other.
+  void note_removal(const Show& before, const Show& after, ShowTime now);
+  /// Whether no other volume can have come between the two.
+  bool may_follow(const Volume& earlier) const;
   void merge(const Volume& other);
   bool operator==(const Volume&) const = default;
 };
@@ -42,6 +57,7 @@ struct LogIndex {
   std::map<VolumeId, bool> left;
   /// The productions that it has seen come into the show, and that have yet to start.
   std::set<std::string> unstarted;
+  std::map<std::string, std::uint64_t> eras;  ///< By production, the latest order that it has heard of.
 };
 
 /// The volume's rows before this time are too old to be kept.

@@ -56,6 +56,7 @@ void VolumeList::learn(const Volume& volume) {
   before.head.rows = known.head.rows;
   before.head.last_row = known.head.last_row;
   before.head.until = known.head.until;
+  before.commands = known.commands;
   patience_ = std::min(patience_, known != before ? 0ns : has_rows ? kSaveRowsEvery : kSaveTimeEvery);
 }
 
@@ -65,6 +66,10 @@ void VolumeList::learn(const Holdings& holdings) {
   }
 }
 
+void VolumeList::learn_commands(VolumeId id, std::uint64_t commands) {
+  if (volumes_.contains(id)) learn(Volume{.head = {.id = id}, .commands = commands});
+}
+
 void VolumeList::take_part(const Volume& volume) {
   learn(volume);
   if (!taken_part_.insert(volume.head.id).second) return;
@@ -72,10 +77,10 @@ void VolumeList::take_part(const Volume& volume) {
   patience_ = 0ns;
 }
 
-void VolumeList::expire(const Holdings& gone) {
+void VolumeList::expire(const Holdings& gone, Duration life) {
   for (const auto& [id, held] : gone.volumes) {
     Volume volume = volume_of(id, held);
-    volume.expired = volume.head.rows;
+    volume.note_expiry(day_of(volume.head.last_row) + 24h + life, volume.head.rows);
     learn(volume);
   }
 }
@@ -84,8 +89,11 @@ void VolumeList::forget_old(const Show& show, ShowTime now, const Holdings& hold
   // The one before a volume that stays shows that nothing came between them.
   std::set<VolumeId> staying;
   for (const auto& [id, volume] : volumes_) {
-    if (volume.last_heard_of() >= kept_from(show, volume, now) || holdings.volumes.contains(id))
-      staying.insert({id, volume.head.previous});
+    if (volume.last_heard_of() < kept_from(show, volume, now) && !holdings.volumes.contains(id)) continue;
+    staying.insert(id);
+    for (const auto& [earlier_id, earlier] : volumes_) {
+      if (volume.may_follow(earlier)) staying.insert(earlier_id);
+    }
   }
   std::erase_if(volumes_, [&](const auto& each) {
     if (staying.contains(each.first)) return false;

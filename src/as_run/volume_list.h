@@ -14,11 +14,13 @@ class VolumeList {
   void learn(const Volume& volume);
   /// The volumes of these rows have at least so many.
   void learn(const Holdings& holdings);
+  /// Does nothing unless it knows the volume.
+  void learn_commands(VolumeId id, std::uint64_t commands);
   /// This router numbers rows in it.
   void take_part(const Volume& volume);
   bool took_part(VolumeId volume) const { return taken_part_.contains(volume); }
-  /// These rows have been deleted for their age.
-  void expire(const Holdings& gone);
+  /// These rows have been deleted for their age, by a show that keeps them for `life`.
+  void expire(const Holdings& gone, Duration life);
   /// Drops the volumes whose rows are all too old, and that `holdings` have none of.
   void forget_old(const Show& show, ShowTime now, const Holdings& holdings);
 

@@ -7,34 +7,9 @@ namespace {
 /// been cut off from two that go on cutting.
 constexpr Duration kUpToDateWithin = 2s;
 
-/// When a volume that has not been seen to end must have ended.
-ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
-  ShowTime end = volume.over_by.value_or(kEndOfTime);
-  const VolumeHead* next_of_its_root = nullptr;
-  bool is_continued = false;
-  for (const auto& [id, later] : volumes) {
-    is_continued |= later.head.previous == volume.head.id;
-    if (later.production != volume.production || later.head.started <= volume.head.started ||
-        later.head.wind_back)
-      continue;
-    end = std::min(end, later.head.started);
-    if (later.head.root == volume.head.root &&
-        (next_of_its_root == nullptr || later.head.started < next_of_its_root->started))
-      next_of_its_root = &later.head;
-  }
-  // A generation that the schedule has passed over answered nothing, unless it took an order to pass it.
-  const bool was_passed_over =
-      !is_continued && next_of_its_root != nullptr && next_of_its_root->previous != kUnknownVolume;
-  return was_passed_over ? ShowTime() : end;
-}
-
-/// An order does not know the last volume, but its number tells the era that had it.
 bool has_previous(const Volumes& volumes, const Volume& volume) {
-  if (volume.head.previous != kUnknownVolume) return volumes.contains(volume.head.previous);
-  return std::ranges::any_of(volumes, [&](const auto& other) {
-    return other.second.production == volume.production &&
-           is_just_before(other.second.head.era, volume.head.era);
-  });
+  return volumes.contains(volume.head.previous) ||
+         std::ranges::any_of(volumes, [&](const auto& other) { return volume.may_follow(other.second); });
 }
 
 /// What the routers that have answered a search say between them.
@@ -81,8 +56,23 @@ class Testimony {
       }
       if (const Volume* own = lookup(index.volumes, volume.head.id)) accounts.push_back(own->head);
     }
-    return std::ranges::none_of(unsure_times(volumes_, volume, held, accounts),
+    return std::ranges::none_of(unsure_times(volumes_, volume, held, accounts, asked_),
                                 [&](const TimeSpan& span) { return meets(volume, span); });
+  }
+
+  /// A disk that was put back to a snapshot passes for one that saw the volume end.
+  bool lack_answers(VolumeId id, std::uint64_t commands) const {
+    const Volume* volume = lookup(volumes_, id);
+    return volume != nullptr && volume->has_ended && volume->commands < commands && !has_left(*volume) &&
+           meets(*volume, {volume->head.until,
+                           std::min(latest_end(volumes_, *volume), volume->removed_at.value_or(kEndOfTime))});
+  }
+
+  /// Nobody who knows no volume of an era can tell since when it has been logging.
+  bool know_of_era(const std::string& production, std::uint64_t era) const {
+    return std::ranges::any_of(volumes_, [&](const auto& each) {
+      return each.second.production == production && each.second.head.era >= era;
+    });
   }
 
   bool have_missed(const Volume& seen) const {
@@ -90,11 +80,11 @@ class Testimony {
   }
 
   /// A production that leaves the show together with its routers takes its log with it. If they saw it end,
-  /// they stayed for longer, and its log is still owed.
+  /// or were seen to stay, its log is still owed.
   bool has_left(const Volume& volume) const {
     const Volume* const* last = lookup(newest_, volume.production);
-    return lookup_named(show_.productions, volume.production) == nullptr &&
-           (last == nullptr || !(*last)->has_ended) &&
+    return lookup_named(show_.productions, volume.production) == nullptr && !volume.removed_at &&
+           (last == nullptr || !((*last)->has_ended || (*last)->removed_at)) &&
            std::ranges::none_of(volume.routers, [&](Id router) { return show_.nodes.contains(router); });
   }
 
@@ -123,17 +113,39 @@ class Testimony {
 
 }  // namespace
 
+ShowTime latest_end(const Volumes& volumes, const Volume& volume) {
+  ShowTime end = volume.over_by.value_or(kEndOfTime);
+  const VolumeHead* next_of_its_root = nullptr;
+  bool is_continued = false;
+  for (const auto& [id, later] : volumes) {
+    is_continued |= later.head.previous == volume.head.id;
+    if (later.production != volume.production || later.head.started <= volume.head.started ||
+        later.head.wind_back)
+      continue;
+    end = std::min(end, later.head.started);
+    if (later.head.root == volume.head.root &&
+        (next_of_its_root == nullptr || later.head.started < next_of_its_root->started))
+      next_of_its_root = &later.head;
+  }
+  // A generation that the schedule has passed over answered nothing, unless it took an order to pass it.
+  const bool was_passed_over =
+      !is_continued && next_of_its_root != nullptr && next_of_its_root->previous != kUnknownVolume;
+  return was_passed_over ? ShowTime() : end;
+}
+
 std::vector<TimeSpan> unsure_times(const Volumes& volumes, const Volume& volume, const RowRuns& held,
-                                   std::span<const VolumeHead> accounts) {
+                                   std::span<const VolumeHead> accounts, ShowTime now) {
   const VolumeHead& head = volume.head;
   std::vector<TimeSpan> spans;
-  for (const RowRun& gap : volume.gaps(held)) {
+  for (const RowRun& gap : volume.gaps(held, now)) {
     TimeSpan span{gap.first_time, gap.last_time + 1ns};
     for (const VolumeHead& account : accounts) {
       if (account.rows < gap.first) span.from = std::max(span.from, account.until);
     }
-    if (head.wind_back && span.until > head.wind_back->to)
-      span = {std::min(span.from, head.wind_back->filed_at), head.wind_back->to};
+    // Such rows are found by their places and by their dates.
+    if (head.wind_back && span.until > head.wind_back->filed_at)
+      span = {std::min(span.from, head.wind_back->filed_at),
+              std::max(head.wind_back->to, head.last_row + 1ns)};
     spans.push_back(span);
   }
   if (volume.is_only_found()) return spans;
@@ -157,7 +169,7 @@ bool is_sought(const AsRunSearch& search, const std::string& production) {
 }
 
 std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery& query, ShowTime asked,
-                                             const IndexByRouter& answers, const Volumes& seen) {
+                                             const IndexByRouter& answers, const DeskKnowledge& desk) {
   const Testimony routers(show, query, asked, answers);
   std::set<std::string> unsure;
   for (const auto& [id, production] : show.productions) {
@@ -166,9 +178,19 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
   for (const auto& [id, volume] : routers.volumes()) {
     if (!routers.has_left(volume) && !routers.have_all_rows(volume)) unsure.insert(volume.production);
   }
-  for (const auto& [id, volume] : seen) {
+  for (const auto& [id, volume] : desk.seen) {
     if (!routers.has_left(volume) && routers.have_missed(volume)) unsure.insert(volume.production);
   }
+  for (const auto& [id, commands] : desk.answered) {
+    if (routers.lack_answers(id, commands)) unsure.insert(routers.volumes().at(id).production);
+  }
+  const auto check_eras = [&](const auto& eras) {
+    for (const auto& [production, era] : eras) {
+      if (!routers.know_of_era(production, era)) unsure.insert(production);
+    }
+  };
+  check_eras(desk.eras);
+  for (const auto& [router, index] : answers) check_eras(index.eras);
   std::erase_if(unsure, [&](const std::string& name) { return !is_sought(query.search, name); });
 
   std::vector<std::string> doubted;

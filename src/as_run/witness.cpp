@@ -39,7 +39,20 @@ void LogWitness::note(MonoTime now, const Volumes& volumes) {
     seen_[id] = volume;
     has_news = true;
   }
-  if (has_news && records_ != nullptr) records_->put(kRecord, encode(Record{seen_}), {});
+  if (has_news) save();
+}
+
+void LogWitness::on_show(MonoTime now) {
+  noted_.clear();
+  const ShowPtr before = std::exchange(show_, node_.shared_show());
+  if (!before || !node_.timebase().locked) return;
+  const Volumes was = seen_;
+  for (auto& [id, volume] : seen_) volume.note_removal(*before, *show_, node_.timebase().show(now));
+  if (seen_ != was) save();
+}
+
+void LogWitness::save() {
+  if (records_ != nullptr) records_->put(kRecord, encode(Record{seen_}), {});
 }
 
 void LogWitness::poll(MonoTime now) {

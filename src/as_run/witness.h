@@ -17,14 +17,17 @@ class LogWitness {
 
   /// The last for each production on each set of routers.
   const Volumes& seen() const { return seen_; }
-  void on_show() { noted_.clear(); }
+  void on_show(MonoTime now);
   void note(MonoTime now, const Volumes& volumes);
   /// Asks the routers of a production that it has not seen lately.
   void poll(MonoTime now);
 
  private:
+  void save();
+
   Node& node_;
   Records* records_ = nullptr;
+  ShowPtr show_;
   Volumes seen_;
   std::map<std::string, MonoTime> noted_;  ///< By production.
   MonoTime next_asking_ = MonoTime::min();

@@ -49,7 +49,7 @@ void init(InitOptions options) {
 void write_secrets(const fs::path& file, bool is_key_new) {
   const ShowPtr show = load_show(file);
   const fs::path key = show_key_file(show->secrets);
-  const bool had_key = fs::exists(key) && !is_key_new;
+  const bool had_key = fs::exists(key) && !is_key_new && !give_up_undone_upgrade(*show);
   if (is_key_new) replace_show_key(*show);
   const auto written = write_missing_bundles(*show);
   if (!had_key && fs::exists(key))

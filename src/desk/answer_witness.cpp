@@ -9,6 +9,8 @@ namespace framelock {
 namespace {
 
 constexpr const char* kRecord = "show/answered";
+constexpr const char* kEndedRecord = "show/answered-before";
+constexpr std::size_t kMostEnded = 1000;
 /// In a burst, many answers share a sync.
 constexpr Duration kBetweenSaves = 200ms;
 constexpr std::size_t kMostNamed = 32;
@@ -39,11 +41,27 @@ struct ActionWords {
 AnswerWitness::AnswerWitness(Node& node, Records& records)
     : node_(node),
       records_(records),
-      note_(decode<Note>(records.get(kRecord).value_or(Buffer())).value_or(Note())) {}
+      note_(decode<Note>(records.get(kRecord).value_or(Buffer())).value_or(Note())),
+      ended_(decode<decltype(ended_)>(records.get(kEndedRecord).value_or(Buffer()))
+                 .value_or(decltype(ended_)())) {}
+
+std::vector<schedule::Milestone> AnswerWitness::milestones() const {
+  std::vector<schedule::Milestone> all = ended_;
+  for (const auto& [production, milestone] : note_) all.push_back(milestone);
+  return all;
+}
+
+void AnswerWitness::keep_as_ended(const schedule::Milestone& last) {
+  if (last.commands == 0) return;
+  if (ended_.size() >= kMostEnded) ended_.erase(ended_.begin());
+  ended_.push_back(last);
+  records_.put(kEndedRecord, encode(ended_), {});
+}
 
 void AnswerWitness::note(Id production, const schedule::Milestone& answered) {
   schedule::Milestone& noted = note_[production];
   if (answered <= noted) return;
+  if (answered.generation.era != noted.generation.era) keep_as_ended(noted);
   noted = answered;
   is_unsaved_ = true;
 }
@@ -84,6 +102,7 @@ void AnswerWitness::on_inquiry(MonoTime now, Id router, const schedule::Inquiry&
   schedule::Milestone& noted = note_[inquiry.production];
   if (inquiry.correction && inquiry.correction->given_up == noted) {
     give_up(now, inquiry.production, inquiry.correction->lineage);
+    keep_as_ended(noted);
     noted = inquiry.correction->answered;
     is_unsaved_ = true;
   }

@@ -20,6 +20,8 @@ class AnswerWitness {
   std::string describe(const std::string& operator_name, const Action& action) const;
   void note_acknowledged(Id production, std::string command, FrameNumber frame);
   void on_inquiry(MonoTime now, Id router, const schedule::Inquiry& inquiry);
+  /// The present notes, and the last of each history that an order or a start on old disks has ended.
+  std::vector<schedule::Milestone> milestones() const;
   MonoTime poll(MonoTime now);
   void add_status(MonoTime now, Status& status) const;
 
@@ -35,11 +37,13 @@ class AnswerWitness {
     MonoTime alarm_until;
   };
 
+  void keep_as_ended(const schedule::Milestone& last);
   void give_up(MonoTime now, Id production, std::span<const schedule::Milestone> lineage);
 
   Node& node_;
   Records& records_;
   Note note_;
+  std::vector<schedule::Milestone> ended_;
   std::map<Id, std::deque<AcknowledgedCommand>> acknowledged_;  ///< The last few of each production.
   std::map<Id, GivenUpCommands> given_up_;
   bool is_unsaved_ = false;

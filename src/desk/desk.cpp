@@ -106,7 +106,7 @@ void Desk::gather_status(MonoTime now, std::function<void(const std::shared_ptr<
 }
 
 void Desk::fetch_as_run(MonoTime now, const AsRunRequest& request, std::function<void(AsRunResult)> done) {
-  parts_->as_run.fetch(now, request, std::move(done));
+  parts_->as_run.fetch(now, request, parts_->witness.milestones(), std::move(done));
 }
 
 void Desk::order_start(MonoTime now, Id production) {
@@ -120,7 +120,7 @@ void Desk::on_show(MonoTime now) {
   }
   parts_->views.on_show(now);
   parts_->tokens.on_show();
-  parts_->as_run.witness().on_show();
+  parts_->as_run.witness().on_show(now);
 }
 
 void Desk::on_message(MonoTime now, const Message& message) {

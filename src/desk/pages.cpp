@@ -32,6 +32,7 @@ bool DeskPages::on_message(MonoTime now, const Message& message) {
   Queue* queue = lookup(queues_, answer->operator_name);
   if (queue == nullptr || queue->round.number != answer->number) return true;
   queue->round.answers[message.from] = std::move(answer->book);
+  if (answer->is_from_new_disk) queue->round.new_disks.insert(message.from);
   next_look_ = now;
   return true;
 }
@@ -104,7 +105,8 @@ void DeskPages::take_reading(MonoTime now, const std::string& operator_name, Que
     author.version = book.seen.at(author.id);
   }
 
-  const bool may_be_old = unheard >= kDisksNeeded;
+  // An edit's other disk may have been replaced. Several that are new are those of a new show.
+  const bool may_be_old = unheard + (round.new_disks.size() == 1 ? 1 : 0) >= kDisksNeeded;
   if (std::ranges::all_of(round.answers, [&](const auto& answer) { return answer.second == book; }))
     return finish(now, queue, Failure::kNone, {book, may_be_old});
   if (edits.pages.empty()) return begin_round(now, queue, {Step::kWrite, book, may_be_old});

@@ -47,6 +47,7 @@ class DeskPages {
     std::optional<std::uint64_t> judges_digest;  ///< In the reading.
     std::uint64_t number = 0;
     std::map<Id, PageBook> answers;
+    std::set<Id> new_disks;  ///< Of those that have answered.
     MonoTime began;
     MonoTime next_ask;
   };

@@ -26,13 +26,15 @@ constexpr const char* kSchema = R"(
     PRIMARY KEY (at, output_id, volume)) WITHOUT ROWID;
   CREATE TABLE held (at INTEGER PRIMARY KEY, checksum INTEGER, holdings BLOB))";
 
-// A row's `kind` is its cause and two marks.
+// A row's `kind` is its cause and three marks.
 constexpr int kCauseBits = 7;
 constexpr int kGuessBit = 8;
 constexpr int kOffAirBit = 16;
+constexpr int kSupersededBit = 32;
 
 int kind_of(const AsRun& row) {
-  return static_cast<int>(row.cause) | (row.is_guess ? kGuessBit : 0) | (row.is_off_air ? kOffAirBit : 0);
+  return static_cast<int>(row.cause) | (row.is_guess ? kGuessBit : 0) | (row.is_off_air ? kOffAirBit : 0) |
+         (row.is_superseded ? kSupersededBit : 0);
 }
 
 std::int64_t number_of(Id id) { return static_cast<std::uint32_t>(id); }
@@ -61,8 +63,8 @@ AsRunDay::AsRunDay(const std::filesystem::path& path, ShowTime start) : database
   if (version == 0) {
     migrate(path);
   } else if (version != kDayVersion) {
-    throw std::runtime_error(
-        fmt::format("it has format version {}, which this framelock cannot read", version));
+    // A later release's store is refused as a whole, by the format of its schedules.
+    throw CorruptStore(fmt::format("its header gives the unknown format {}", version));
   }
   for (Statement hours = database_.prepare("SELECT at, checksum, holdings FROM held"); hours.step();) {
     if (hours.number(1) != checksum(hours.bytes(2))) throw CorruptStore("an hour fails its checksum");
@@ -178,7 +180,8 @@ void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,
               .volume = volume_of(rows.number(2)),
               .number = static_cast<RowNumber>(rows.number(3)),
               .is_off_air = (rows.number(8) & kOffAirBit) != 0,
-              .dated_ahead = Duration(rows.number(12))};
+              .dated_ahead = Duration(rows.number(12)),
+              .is_superseded = (rows.number(8) & kSupersededBit) != 0};
     if (rows.number(13) != checksum(encode(row))) throw CorruptStore("a cut fails its checksum");
     wants_more = take(std::move(row));
   }
@@ -187,7 +190,9 @@ void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,
 std::optional<std::string> AsRunDay::conditions_of(const AsRunSearch& search) {
   Statement by_text = database_.prepare("SELECT key FROM names WHERE text = ?");
   // Operators, senders and silence have no id, which is stored as 0.
-  Statement by_text_or_id = database_.prepare("SELECT key FROM names WHERE text = ? OR id = nullif(?, 0)");
+  Statement by_text_or_id = database_.prepare(
+      "SELECT key FROM names WHERE text = ?1 OR id = nullif(?2, 0) OR instr(text, ' [' || ?1 || ':') OR "
+      "instr(text, '; ' || ?1 || ':')");
   Statement production = database_.prepare("SELECT key FROM schedules WHERE text = ?");
   const auto thing = [&](const NameOfTheDay& wanted) {
     return &by_text_or_id.with(wanted.name, number_of(wanted.id));
@@ -244,6 +249,10 @@ bool AsRunDay::narrow_to_frames(AsRunSearch& search, std::string& conditions) {
   ShowTime first = kEndOfTime;
   ShowTime end;
   std::string cases;
+  const auto is_dated_in = [&](std::pair<ShowTime, ShowTime> times) {
+    return fmt::format("at + dated_ahead BETWEEN {} AND {}", (times.first - start_).count(),
+                       (times.second - start_).count() - 1);
+  };
   for (Statement rows = database_.prepare("SELECT key, record FROM schedules"); rows.step();) {
     const Rate rate = decoded<ProductionOfTheDay>(rows.bytes(1)).rate;
     if (!Rate::parse(rate.to_string())) throw CorruptStore("a rate makes no sense");
@@ -251,8 +260,11 @@ bool AsRunDay::narrow_to_frames(AsRunSearch& search, std::string& conditions) {
     if (std::max(from, start_) >= std::min(until, start_ + 24h)) continue;
     first = std::min(first, from);
     end = std::max(end, until);
-    cases += fmt::format(" WHEN {} THEN at >= {} AND at < {}", rows.number(0), (from - start_).count(),
-                         (until - start_).count());
+    cases += fmt::format(" WHEN {} THEN {}", rows.number(0), is_dated_in(search.frames_at(rate)));
+  }
+  if (search.filed_from < search.from) {
+    conditions += fmt::format(" AND (at >= {} OR {})", (search.from - start_).count(),
+                              is_dated_in({search.from, search.until}));
   }
   if (search.first_frame > 0 || search.last_frame < kForever)
     conditions += " AND CASE production" + cases + " END";

@@ -17,6 +17,17 @@ namespace fs = std::filesystem;
 constexpr Duration kDay = 24h;
 /// A search begins no further day once it has looked at this many cuts, so that it is answered in time.
 constexpr std::uint64_t kMaxCutsSearched = 300'000;
+/// The whole log waits this long for a file that cannot be read.
+constexpr Duration kReadPatience = 10s;
+
+/// A want of memory or descriptors says nothing of the file.
+bool is_unreadable(const fs::path& file) {
+  const int descriptor = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return errno == EIO || errno == EACCES;
+  const Descriptor opened(descriptor);
+  char byte = 0;
+  return pread(descriptor, &byte, 1, 0) < 0;
+}
 
 std::optional<ShowTime> day_in(const fs::path& file) {
   std::tm date{};
@@ -65,6 +76,7 @@ void AsRunFolder::use(ShowTime day, const std::function<void(AsRunDay&)>& work) 
     // The file may have been deleted or replaced since it was last open.
     if (is_fresh) note(day, opened->second.holdings());
     work(opened->second);
+    unreadable_since_.erase(day);
   } catch (const CorruptStore& error) {
     drop(day);
     fs::remove(file.string() + "-wal");
@@ -72,8 +84,40 @@ void AsRunFolder::use(ShowTime day, const std::function<void(AsRunDay&)>& work) 
     throw std::runtime_error(fmt::format("{} was corrupt: {}", file.string(), error.what()));
   } catch (const std::runtime_error& error) {
     open_.erase(day);
+    note_failure(day);
     throw std::runtime_error(fmt::format("{}: {}", file.string(), error.what()));
   }
+}
+
+void AsRunFolder::note_failure(ShowTime day) {
+  const std::string file = file_of(day);
+  if (!is_unreadable(file) && !is_unreadable(file + "-wal")) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (now < unreadable_since_.try_emplace(day, now).first->second + kReadPatience) return;
+  const std::string aside = file + ".unreadable";
+  if (fs::exists(aside)) return;  // So a new file has fared no better.
+  fs::rename(file, aside);
+  if (fs::exists(file + "-wal")) fs::rename(file + "-wal", aside + "-wal");
+  unreadable_since_.erase(day);
+  drop(day);
+}
+
+void AsRunFolder::take_back(const fs::path& file) {
+  const std::optional<ShowTime> day = day_in(file.stem());
+  if (!day || is_unreadable(file)) return;
+  {
+    AsRunDay old(file, *day);
+    for (const auto& [volume, held] : old.holdings().volumes) {
+      for (RowRange range{volume, 1, kForever}; range.last > 0;) {
+        std::vector<AsRun> rows;
+        old.read_range(range, rows);
+        range.last = rows.empty() ? 0 : std::ranges::min(rows, {}, &AsRun::number).number - 1;
+        add(std::move(rows));
+      }
+    }
+    if (!holdings().holdings.has_the_rows_of(old.holdings())) return;
+  }
+  fs::remove(file);
 }
 
 void AsRunFolder::consult(ShowTime day, const std::function<void(AsRunDay&)>& work) {
@@ -173,10 +217,11 @@ void AsRunFolder::mark_inherited(ShowTime day) {
   if (const auto* held = lookup(days_, day); held != nullptr && *held) note(day, **held);
 }
 
-Holdings AsRunFolder::expire_a_day(ShowTime before, Inherited inherited) {
+Holdings AsRunFolder::expire_a_day(ShowTime before, Inherited inherited, const std::set<ShowTime>& spared) {
   survey();
   const auto oldest = std::ranges::find_if(days_, [&](const auto& day) {
-    return inherited == Inherited::kExpires || !fs::exists(mark_of(day.first));
+    return !spared.contains(day.first) &&
+           (inherited == Inherited::kExpires || !fs::exists(mark_of(day.first)));
   });
   if (oldest == days_.end() || oldest->first + kDay > before) return {};
   const ShowTime day = oldest->first;
@@ -189,6 +234,13 @@ Holdings AsRunFolder::expire_a_day(ShowTime before, Inherited inherited) {
 }
 
 void AsRunFolder::scrub() {
+  std::error_code none_yet;
+  for (const fs::path& file : fs::directory_iterator(path_, none_yet)) {
+    try {
+      if (file.extension() == ".unreadable") take_back(file);
+    } catch (const std::runtime_error&) {  // Its alarm stands, and the other days must still be checked.
+    }
+  }
   const auto later = days_.lower_bound(scrubbed_);
   if (later == days_.begin()) {
     scrubbed_ = kEndOfTime;

@@ -7,6 +7,7 @@ namespace framelock {
 
 /// A router's as-run log: a file for each day, so that an old day is simply deleted, and damage costs one
 /// day. Every failure is an exception. A corrupt file is first set aside, with ".corrupt" added to its name.
+/// One that cannot be read for long gets ".unreadable", and its rows are taken back if that passes.
 class AsRunFolder {
  public:
   explicit AsRunFolder(std::filesystem::path path);
@@ -25,7 +26,7 @@ class AsRunFolder {
   std::vector<AsRun> read_range(const RowRange& range);
   void refile(VolumeId volume, const WindBack& wind_back);
   void mark_inherited(ShowTime day);
-  Holdings expire_a_day(ShowTime before, Inherited inherited);
+  Holdings expire_a_day(ShowTime before, Inherited inherited, const std::set<ShowTime>& spared = {});
 
   /// Checks one hour at each call, from the newest back and then round again. Damage that nobody reads would
   /// otherwise last until the other routers' copies were gone too.
@@ -37,6 +38,8 @@ class AsRunFolder {
   std::filesystem::path mark_of(ShowTime day) const { return file_of(day).replace_extension("inherited"); }
   void note(ShowTime day, Holdings held);
   void drop(ShowTime day);
+  void note_failure(ShowTime day);
+  void take_back(const std::filesystem::path& file);
   void use(ShowTime day, const std::function<void(AsRunDay&)>& work);
   /// For work that a request shapes. Its failure may be the request's fault, so it does not count as damage
   /// unless a check of the whole day fails too.
@@ -46,6 +49,7 @@ class AsRunFolder {
   std::map<ShowTime, std::optional<Holdings>> days_;  ///< Empty until it has been opened.
   /// The newest day stays open, since closing a file that has been written costs syncs. So does one other.
   std::map<ShowTime, AsRunDay> open_;
+  std::map<ShowTime, std::chrono::steady_clock::time_point> unreadable_since_;  ///< By day.
   ShowTime scrubbed_ = kEndOfTime;
   std::uint64_t losses_ = 0;
   std::uint64_t changes_ = 0;

@@ -52,8 +52,9 @@ void AsRunStore::mark_inherited(ShowTime day) {
   thread_.post([this, day] { attempt([&] { folder_.mark_inherited(day); }); });
 }
 
-void AsRunStore::expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) {
-  thread_.post([=, this] { attempt([&] { done(folder_.expire_a_day(before, inherited)); }); });
+void AsRunStore::expire_a_day(ShowTime before, Inherited inherited, std::set<ShowTime> spared,
+                              std::function<void(Holdings)> done) {
+  thread_.post([=, this] { attempt([&] { done(folder_.expire_a_day(before, inherited, spared)); }); });
 }
 
 void AsRunStore::post_read(std::function<void()> read) {
@@ -113,6 +114,7 @@ void AsRunStore::look_at_folder() {
   for (fs::directory_iterator file(folder_.path(), gone); file != fs::directory_iterator();
        file.increment(gone)) {
     if (file->path().extension() == ".corrupt") health.corrupt_file = file->path();
+    if (file->path().extension() == ".unreadable") health.unreadable_file = file->path();
     if (const auto bytes = file->file_size(gone); !gone) health.bytes += bytes;
   }
   health.is_low = fs::space(folder_.path().parent_path(), gone).available < room_bytes_ + kWarningBytes;
@@ -129,6 +131,12 @@ void AsRunStore::add_status(Status& status) const {
         fmt::format("A day of the as-run log was corrupt, so the router takes it again from the others. "
                     "The old file is {}: delete it to clear this alarm.",
                     health->corrupt_file));
+  }
+  if (!health->unreadable_file.empty()) {
+    status.alarm(
+        "as_run_failing", health->unreadable_file,
+        "This day of the as-run log cannot be read, so the router takes it again from the others. "
+        "The file is taken back once it can be read. Delete it only if the log is whole without it.");
   }
   if (!health->failure.empty()) {
     status.alarm(

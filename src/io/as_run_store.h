@@ -29,14 +29,16 @@ class AsRunStore final : public AsRunDisk {
   void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) override;
   void refile(VolumeId volume, WindBack wind_back) override;
   void mark_inherited(ShowTime day) override;
-  void expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) override;
+  void expire_a_day(ShowTime before, Inherited inherited, std::set<ShowTime> spared,
+                    std::function<void(Holdings)> done) override;
   /// Any thread may call it.
   void add_status(Status& status) const;
 
  private:
   struct Health {
-    std::string failure;       ///< Why adding fails.
-    std::string corrupt_file;  ///< One of those that have been set aside.
+    std::string failure;          ///< Why adding fails.
+    std::string corrupt_file;     ///< One of those that have been set aside.
+    std::string unreadable_file;  ///< Likewise.
     std::uintmax_t bytes = 0;
     bool is_low = false;  ///< Adding will soon fail for want of room.
   };

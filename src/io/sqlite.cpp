@@ -18,6 +18,8 @@ namespace {
 constexpr int kPageBytes = 4096;
 /// What the log's reserve leaves of a low disk, for tokens, pages and the last good show file.
 constexpr sqlite3_int64 kLeftFreeBytes = 1 << 20;
+/// Other routers' stores may be on that disk, and have yet to open. So of a low disk it takes only this part.
+constexpr sqlite3_int64 kShareOfFreeRoom = 4;
 
 /// The database's own file or its log, by the operation that gives it. Null if it is not open.
 sqlite3_file* file_of(sqlite3* database, int operation) {
@@ -188,8 +190,9 @@ void Database::reserve_log() {
   std::error_code unknown;
   const auto disk = std::filesystem::space(sqlite3_db_filename(database_.get(), "main"), unknown);
   if (!unknown && disk.capacity > 0) {
-    log_bytes =
-        std::min(log_bytes, taken_bytes + static_cast<sqlite3_int64>(disk.available) - kLeftFreeBytes);
+    const sqlite3_int64 room_bytes =
+        taken_bytes + static_cast<sqlite3_int64>(disk.available) - kLeftFreeBytes;
+    if (room_bytes < log_bytes + log_bytes / 2) log_bytes = room_bytes / kShareOfFreeRoom;
     if (log_bytes <= taken_bytes) return;
   }
   // SQLite takes a hint only for a file that grows in steps. If the disk is full, the next call tries again.

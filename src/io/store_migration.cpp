@@ -9,9 +9,11 @@
 #include "migration/format1.h"
 #include "migration/format3/convert.h"
 #include "migration/format4/rules.h"
+#include "migration/format5/leavers.h"
 #include "migration/format5/rules.h"
 #include "migration/replay.h"
 #include "migration/to_present.h"
+#include "node/seatings.h"
 #include "schedule/retime.h"
 #include "show/private_file.h"
 #include "wire/codec.h"
@@ -224,17 +226,23 @@ std::map<Id, schedule::Ledger> StoreFile::first_releases_ledgers(const Show& sho
   return ledgers;
 }
 
-/// Only the rules differ, so each schedule's ticks go into its snapshot, and all else stays as it is.
+/// The rules differ, so each schedule's ticks go into its snapshot.
 void StoreFile::migrate_from_format5() {
   std::map<Id, schedule::Stored> schedules = read();
+  SeatingTable heard =
+      decode<SeatingTable>(read_named().get(kSeatsRecord).value_or(Buffer())).value_or(SeatingTable{});
+  std::set<Id> left;
   begin();
   make_tables();
   for (auto& [key, stored] : schedules) {
-    if (stored.ticks.empty()) continue;
     // One that makes no sense makes none to its member either, which counts it as damaged.
-    if (const auto ledger = format5::replay(stored))
+    const auto ledger = format5::replay(stored);
+    if (!ledger) continue;
+    if (format5::has_left(stored.papers, *ledger, heard.schedules[key])) left.insert(key);
+    if (!stored.ticks.empty())
       add(key, {.papers = stored.papers, .snapshot = encode(*ledger), .is_copy = stored.is_copy});
   }
+  if (!left.empty()) add({kSeatsLeftRecord, encode(left)});
   commit();
   spdlog::info("the store has been brought from format 5 to {}", kStoreVersion);
 }

@@ -10,8 +10,6 @@
 namespace framelock {
 namespace {
 
-constexpr const char* kRecord = "show/seats";
-constexpr const char* kLeftRecord = "show/seats-left";
 constexpr Duration kAskAgainAfter = 200ms;
 
 std::uint32_t hash_of(const SeatingTable& table) {
@@ -31,9 +29,10 @@ bool is_left_out(const NodeConfig& node, const Seating& before, const Seating& r
 Seatings::Seatings(Node& node, Records& records)
     : node_(node),
       records_(records),
-      table_(decode<SeatingTable>(records.get(kRecord).value_or(Buffer())).value_or(SeatingTable{})),
+      table_(decode<SeatingTable>(records.get(kSeatsRecord).value_or(Buffer())).value_or(SeatingTable{})),
       digest_(hash_of(table_)),
-      left_(decode<std::set<Id>>(records.get(kLeftRecord).value_or(Buffer())).value_or(std::set<Id>())) {}
+      left_(decode<std::set<Id>>(records.get(kSeatsLeftRecord).value_or(Buffer())).value_or(std::set<Id>())) {
+}
 
 void Seatings::on_file(ShowPtr file) {
   file_ = std::move(file);
@@ -69,19 +68,19 @@ void Seatings::learn(Id schedule, const Seating& seating) {
   const Seating known = of(schedule);
   if (seating <= known || has_ended(schedule, seating)) return;
   if (seating.generation != 0 && is_left_out(node_.self(), known, seating) && left_.insert(schedule).second)
-    records_.put(kLeftRecord, encode(left_), {});
+    records_.put(kSeatsLeftRecord, encode(left_), {});
   have_moved_ |= seating.routers != known.routers;
   table_.schedules[schedule] = seating;
   save();
 }
 
 void Seatings::note_return(Id schedule) {
-  if (left_.erase(schedule) > 0) records_.put(kLeftRecord, encode(left_), {});
+  if (left_.erase(schedule) > 0) records_.put(kSeatsLeftRecord, encode(left_), {});
 }
 
 void Seatings::save() {
   digest_ = hash_of(table_);
-  records_.put(kRecord, encode(table_), {});
+  records_.put(kSeatsRecord, encode(table_), {});
 }
 
 bool Seatings::has_news_of(MonoTime now, Id router) const {

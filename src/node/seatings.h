@@ -12,6 +12,9 @@ namespace framelock {
 
 class Node;
 
+inline constexpr const char* kSeatsRecord = "show/seats";
+inline constexpr const char* kSeatsLeftRecord = "show/seats-left";
+
 /// Only the node's control thread may use it.
 class Seatings {
  public:

@@ -154,8 +154,41 @@ struct Step {
 
     frame = landing;
     learn_leaders(state, command);
+    if (command.is_booking()) count_as_namesake(take);
     for (const auto& [id, sources] : changes) add_cut(id, sources, take.exact);
     return Reason::kNone;
+  }
+
+  /// A booking that is sent again after its answer is forgotten lands just behind itself. The two are one.
+  void count_as_namesake(const Take& take) const {
+    std::vector<Switch*> earlier;
+    bool is_repeat = true;
+    for (auto& [id, output] : state.outputs) {
+      for (auto at = output.cuts.lower_bound(tick); at != output.cuts.end(); ++at) {
+        Switch& cut = at->second;
+        if (!cut.is_booking() || cut.id != command.id) continue;
+        earlier.push_back(&cut);
+        is_repeat &= at->first >= take.not_before && at->first < frame &&
+                     (cut.with_leader != WithLeader::kNo ||
+                      (changes.contains(id) &&
+                       named_sources(changes.at(id)) == named_sources(cut.on_its_levels(cut.cameras))));
+      }
+    }
+    for (Switch* cut : earlier) cut->namesakes += is_repeat ? 0 : 1;
+  }
+
+  /// An older release counted no namesakes, so only their frames tell its bookings apart.
+  bool is_ambiguous(const CommandId& booking) const {
+    std::set<FrameNumber> frames;
+    for (const auto& [id, output] : state.outputs) {
+      for (auto at = output.cuts.lower_bound(tick); at != output.cuts.end(); ++at) {
+        if (!at->second.is_booking() || at->second.id != booking) continue;
+        if (at->second.namesakes > 0) return true;
+        frames.insert(at->first);
+      }
+    }
+    return !frames.empty() &&
+           *frames.rbegin() - *frames.begin() > std::ssize(frames) + state.rate.frames_in(1s);
   }
 
   Reason operator()(const Preview& preview) {
@@ -188,17 +221,20 @@ struct Step {
   }
 
   Reason operator()(const Cancel& cancel) {
-    return call_off([&](const auto& cut) { return cut.second.id == cancel.booking; });
+    if (is_ambiguous(cancel.booking)) return Reason::kSeveralBookings;
+    return call_off(
+        [&](const auto& cut) { return cut.second.id == cancel.booking && cut.second.namesakes == 0; });
   }
 
   Reason operator()(const CancelAt& cancel) {
-    std::set<CommandId> bookings;
+    TakeNames bookings;
     for (const auto& [id, output] : state.outputs) {
       const Switch* cut = lookup(output.cuts, cancel.frame);
-      if (cut != nullptr && cancel.output.value_or(id) == id) bookings.insert(cut->id);
+      if (cut != nullptr && cancel.output.value_or(id) == id) bookings.insert(cut->name_at(cancel.frame));
     }
-    return call_off(
-        [&](const auto& cut) { return cut.first == cancel.frame && bookings.contains(cut.second.id); });
+    return call_off([&](const auto& cut) {
+      return cut.first == cancel.frame && bookings.contains(cut.second.name_at(cut.first));
+    });
   }
 
   /// If one of those bookings cannot go, none does.

@@ -7,14 +7,21 @@
 namespace framelock {
 namespace {
 
+/// A take can do without a follower that only went along.
+void note_loss(const Cuts::value_type& lost, TakeNames& broken) {
+  const auto& [frame, cut] = lost;
+  if (cut.with_leader != WithLeader::kWholly && !cut.fallback && cut.id.sender != kShowFileOperator)
+    broken.insert(cut.name_at(frame));
+}
+
 /// Takes sources off one output's levels. What has aired, or may have, stays as it was.
 class Sweep {
  public:
   /// Gives what must replace a source on a level, or kNotNamed if it may stay.
   using Replacement = std::function<Id(Level level, Id source)>;
 
-  Sweep(OutputState& output, Replacement replacement)
-      : output_(output), replacement_(std::move(replacement)) {}
+  Sweep(OutputState& output, TakeNames& broken, Replacement replacement)
+      : output_(output), broken_(broken), replacement_(std::move(replacement)) {}
 
   /// Cuts from `open` on may be undone, and the replacements arrive from `cold` on.
   void run(std::uint64_t version, FrameNumber open, FrameNumber cold) {
@@ -49,6 +56,7 @@ class Sweep {
         ++cut;
         continue;
       }
+      note_loss(*cut, broken_);
       cut = cuts.erase(cut);
       carry_forward(output_, frame);
     }
@@ -69,6 +77,7 @@ class Sweep {
   }
 
   OutputState& output_;
+  TakeNames& broken_;
   Replacement replacement_;
 };
 
@@ -87,7 +96,8 @@ void set_sound_levels(OutputState& output, std::size_t sound_levels) {
 }
 
 /// Ends the breakaways of the sound levels that are no longer the same.
-void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, FrameNumber open) {
+void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, FrameNumber open,
+             TakeNames& broken) {
   // A release that kept no marks has run the very file that is now adopted.
   const std::vector<LevelMark> before =
       output.marks.size() == output.sound_levels ? output.marks : shape.sound;
@@ -95,7 +105,7 @@ void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, 
   if (loses_a_level(before, shape.sound)) {
     output.levels_since = adopt.version;
     const std::size_t layers = output.layers();
-    Sweep(output, [&](Level level, Id source) {
+    Sweep(output, broken, [&](Level level, Id source) {
       return level < layers || source == kFollow || is_same_level(before, shape.sound, level - layers)
                  ? kNotNamed
                  : kFollow;
@@ -121,7 +131,7 @@ bool is_well_formed(const Adopt& adopt) {
          });
 }
 
-void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+TakeNames adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   Adoption& adoption = state.adoption;
   adoption.coming.reset();
   state.rate = adopt.rate;
@@ -131,10 +141,19 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   const FrameNumber open = first_unleased_frame(state.leases, state.rate, tick);
   change_file(state, tick, std::max(open, adopt.cold), adopt.file);
 
-  std::erase_if(state.outputs, [&](const auto& output) {
+  const auto removals_of = [&](Id id) { return adopt.removals.contains(id) ? adopt.removals.at(id) : 0; };
+  const auto ends = [&](const auto& output) {
     const OutputShape* shape = lookup(adopt.outputs, output.first);
-    return shape == nullptr || (!shape->initial.empty() && shape->initial.size() != output.second.layers());
-  });
+    return shape == nullptr || (!shape->initial.empty() && shape->initial.size() != output.second.layers()) ||
+           removals_of(output.first) > output.second.removals;
+  };
+  TakeNames broken;
+  for (const auto& output : state.outputs) {
+    if (!ends(output)) continue;
+    const Cuts& cuts = output.second.cuts;
+    for (auto cut = cuts.lower_bound(open); cut != cuts.end(); ++cut) note_loss(*cut, broken);
+  }
+  std::erase_if(state.outputs, ends);
   for (const auto& [id, shape] : adopt.outputs) {
     if (shape.initial.empty()) continue;
     const auto [entry, is_new] = state.outputs.try_emplace(id);
@@ -144,10 +163,12 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
       output.warm_from = adopt.cold;
       output.first_frame = open;
     }
-    reshape(output, shape, adopt, open);
+    reshape(output, shape, adopt, open, broken);
   }
+  for (auto& [id, output] : state.outputs) output.removals = removals_of(id);
   if (adopt.leaders) adopt_leaders(state, tick, std::max(open, adopt.cold), *adopt.leaders);
   note_adoption(state, adopt);
+  return broken;
 }
 
 }  // namespace
@@ -163,13 +184,13 @@ bool has_shape(const ScheduleState& state, Id output, const OutputShape& shape) 
          held->sound_levels == shape.sound.size() && held->marks == shape.sound;
 }
 
-void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+TakeNames apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   Adoption& adoption = state.adoption;
-  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
+  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return {};
   if (!adopt.instalment) return adopt_whole(state, tick, adopt);
   if (adopt.instalment->follows != adoption.version ||
       (adoption.coming && adoption.coming->version > adopt.version))
-    return;
+    return {};
   Adopt so_far = adopt;
   if (adoption.coming && adoption.coming->version == adopt.version) {
     so_far.outputs.merge(adoption.coming->outputs);
@@ -177,24 +198,41 @@ void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   }
   if (so_far.outputs.size() >= adopt.instalment->outputs) return adopt_whole(state, tick, so_far);
   adoption.coming = std::move(so_far);
+  return {};
 }
 
-void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
+TakeNames apply(ScheduleState& state, FrameNumber tick, const Review& review) {
   Adoption& adoption = state.adoption;
-  if (review.version != adoption.version || adoption.reviewed || !is_frame(review.cold)) return;
+  if (review.version != adoption.version || adoption.reviewed || !is_frame(review.cold)) return {};
   if (!review.has_more) adoption.reviewed = tick;
   if (!review.objections.empty()) adoption.objections = review.objections;
 
   std::map<Id, std::map<std::pair<Level, Id>, Id>> by_output;
   for (const Misfit& misfit : review.misfits)
     by_output[misfit.output][{misfit.level, misfit.source}] = misfit.replacement;
+  TakeNames broken;
   for (const auto& [id, replacements] : by_output) {
     OutputState* output = lookup(state.outputs, id);
     if (output == nullptr) continue;
-    Sweep(*output, [&replacements = replacements](Level level, Id source) {
+    Sweep(*output, broken, [&replacements = replacements](Level level, Id source) {
       const Id* replacement = lookup(replacements, std::pair(level, source));
       return replacement != nullptr ? *replacement : kNotNamed;
     }).run(review.version, first_unleased_frame(state.leases, state.rate, tick), review.cold);
+  }
+  keep_all_in_step(state, tick);
+  return broken;
+}
+
+void call_off_rest(ScheduleState& state, FrameNumber tick, const TakeNames& broken) {
+  if (broken.empty()) return;
+  for (auto& [id, output] : state.outputs) {
+    for (const TakeName& take : broken) {
+      const auto cut = output.cuts.find(take.frame);
+      if (cut == output.cuts.end() || cut == output.cuts.begin() || cut->second.name_at(take.frame) != take)
+        continue;
+      output.cuts.erase(cut);
+      carry_forward(output, take.frame);
+    }
   }
   keep_all_in_step(state, tick);
 }

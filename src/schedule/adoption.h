@@ -15,6 +15,17 @@ struct ScheduleState;
 /// Stands for the operator and the sender of a cut that a new version has made.
 inline constexpr std::string_view kShowFileOperator = "show file";
 
+/// What the cuts of one take have in common, and those of no other.
+struct TakeName {
+  FrameNumber frame = 0;
+  std::string sender;
+  std::uint64_t sequence = 0;
+  std::uint32_t namesakes = 0;
+
+  auto operator<=>(const TakeName&) const = default;
+};
+using TakeNames = std::set<TakeName>;
+
 /// Tells the as-run log whether a new file changes what an output's sound levels carry.
 struct SoundRules {
   std::uint64_t digest = 0;  ///< Of all in the file that decides it.
@@ -39,6 +50,8 @@ struct Adopt {
   std::map<Id, SoundRules> sounds;      ///< By output.
   std::optional<Instalment> instalment;
   std::optional<std::map<Id, Id>> leaders;  ///< By each follower, listed or not. Older releases gave none.
+  /// By output, if files have ever removed it: how many. The schedule may have been down for those.
+  std::map<Id, std::uint32_t> removals;
 };
 
 /// A source that an output's level has, and may no longer have.
@@ -79,9 +92,11 @@ struct Adoption {
 /// Whether an Adopt may leave that shape out.
 bool has_shape(const ScheduleState& state, Id output, const OutputShape& shape);
 
-/// Each of these does nothing if it has come too late.
-void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt);
-void apply(ScheduleState& state, FrameNumber tick, const Review& review);
+/// Each of these does nothing if it has come too late. It returns the takes from which it has removed a cut.
+TakeNames apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt);
+TakeNames apply(ScheduleState& state, FrameNumber tick, const Review& review);
+/// Removes what is left of those, since a salvo happens whole or not at all.
+void call_off_rest(ScheduleState& state, FrameNumber tick, const TakeNames& broken);
 
 /// Whether the command would use what a proposed file takes away, or names a sound level that has become
 /// another since its sender's version.

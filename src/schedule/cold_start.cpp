@@ -32,12 +32,12 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
   ledger.first = ledger.next = tick;
 }
 
+}  // namespace
+
 VolumeId volume_of(const Generation& generation) {
   const Buffer name = encode(generation);  // Its draw is random.
   return VolumeId{XXH64(name.data(), name.size(), 0)};
 }
-
-}  // namespace
 
 bool begin_generation(Ledger& ledger, const Generation& fresh, Rate rate, FrameNumber first) {
   const ShowTime now = rate.capture(first);
@@ -46,6 +46,9 @@ bool begin_generation(Ledger& ledger, const Generation& fresh, Rate rate, FrameN
   volume.era = fresh.era;
   // An order may start from a disk that lags or is empty, so the volume before may have gone on elsewhere.
   if (ledger.generation.era != fresh.era && was_ordered(fresh.era)) volume.previous = kUnknownVolume;
+  // Its outputs begin afresh, and the routers that have their earlier rows may be away for long.
+  if (volume.previous == kUnknownVolume && ledger.state.outputs.empty())
+    ledger.state.log.follows_another_log = true;
   if (ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(now) - 1);
   const bool is_far_ahead = ledger.next > first + rate.frames_in(kFurthestAhead);
   if (is_far_ahead) wind_back(ledger, first);

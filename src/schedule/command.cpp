@@ -155,6 +155,8 @@ std::string explain(Reason reason) {
       return "an output has nothing on preview";
     case Reason::kHeldUp:
       return "too late: it was held up for longer than its patience";
+    case Reason::kSeveralBookings:
+      return "several bookings have had that sender and number, so cancel by frame";
     case Reason::kLeaving:
       return "it would use a source, output or sound level that a new show file takes away";
   }

@@ -224,6 +224,7 @@ enum class Reason : std::uint8_t {
   kNothingOnPreview,
   kHeldUp,  ///< It has expired.
   kLeaving,
+  kSeveralBookings,
 };
 
 struct Answer {

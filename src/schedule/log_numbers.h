@@ -38,6 +38,8 @@ enum class RowCause : std::uint8_t {
 struct WindBack {
   ShowTime to;        ///< Rows from this time on are dated ahead.
   ShowTime filed_at;  ///< Such a row belongs its number of nanoseconds after this, which is just before `to`.
+  /// The clocks were right, but the schedule ran on after an order had started a later era elsewhere.
+  bool is_superseded = false;
 
   bool operator==(const WindBack&) const = default;
 };

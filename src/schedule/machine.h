@@ -55,7 +55,10 @@ struct Switch {
   // Of a booking that its client dated: `client_of`, and Order::pressed.
   std::uint64_t client = 0;
   ShowTime pressed;
+  /// How many other bookings have since been given its `id`, by a sender that started its numbers again.
+  std::uint32_t namesakes = 0;
 
+  TakeName name_at(FrameNumber frame) const { return {frame, id.sender, id.sequence, namesakes}; }
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.
   Sources on_its_levels(Sources sources) const {
@@ -108,6 +111,7 @@ struct OutputState {
   FrameNumber swept = 0;
   /// The output that it follows, or zero. An older release's Adopt did not say, and then a command does.
   std::optional<Id> leader;
+  std::uint32_t removals = 0;  ///< As in Adopt.
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }

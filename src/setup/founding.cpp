@@ -7,6 +7,7 @@
 
 #include "migration/notes.h"
 #include "setup/home.h"
+#include "show/bundle_file.h"
 #include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
@@ -44,6 +45,12 @@ void write_once(const fs::path& note, const Buffer& bytes) {
   if (error && error != std::errc::file_exists)
     throw InputError(fmt::format("{}: cannot be written: {}", note.string(), error.message()));
   sync_folder(note.parent_path());
+}
+
+ShowKey draw_another_shows_key(const fs::path& secrets) {
+  if (read_show_key(secrets))
+    write_secret_file(note_of(secrets, "key"), read_private_file(show_key_file(secrets)));
+  return draw_show_key(secrets);
 }
 
 std::optional<ShowFile> read_note(const fs::path& note) {
@@ -93,10 +100,21 @@ void finish_founding(const fs::path& secrets) {
   }
 }
 
+bool give_up_undone_upgrade(const Show& show) {
+  if (!is_founded(show.secrets) && !is_being_founded(show.secrets)) return false;
+  bool has_old_bundle = false;
+  for (const auto& [id, node] : show.nodes) {
+    const fs::path file = bundle_file(show, node);
+    if (!fs::exists(file)) continue;
+    if (read_bundle(file).show.id != ShowId{}) return false;
+    has_old_bundle |= node.role == Role::kRouter;
+  }
+  if (has_old_bundle) draw_another_shows_key(show.secrets);
+  return has_old_bundle;
+}
+
 ShowKey become_another_show(const Show& show) {
-  if (const std::optional<ShowKey> old = read_show_key(show.secrets))
-    write_secret_file(note_of(show.secrets, "key"), read_private_file(show_key_file(show.secrets)));
-  const ShowKey key = draw_show_key(show.secrets);
+  const ShowKey key = draw_another_shows_key(show.secrets);
   write_missing_bundles(show);
   return key;
 }

@@ -27,6 +27,9 @@ void finish_founding(const std::filesystem::path& secrets);
 /// Draws a new id, key and bundles, for a show that is yet to be founded. The old ones are kept, under the
 /// old id.
 ShowKey become_another_show(const Show& show);
+/// If the bundles are again those of a release that had no versions, the show has gone back to it. Nodes may
+/// still hold versions from the first upgrade, so the next gets another show's key. Returns whether it did.
+bool give_up_undone_upgrade(const Show& show);
 
 /// Draws a new key for the show that the folder's bundles name, in place of one that is lost or stolen.
 void replace_show_key(const Show& show);

@@ -1,7 +1,6 @@
 // A desk's edits of operators' pages, against the folders of routers that come and go.
 #include "desk/pages.h"
 
-#include <gtest/gtest-spi.h>
 #include <fstream>
 #include <random>
 
@@ -349,7 +348,7 @@ TEST(PageBook, ASaveWithNoAuthorStaysDeleted) {
   EXPECT_EQ(book.pages(), Pages{});
 }
 
-TEST_F(PagesOfAnOperator, KnownBugAreMarkedAsPerhapsOldIfOneOfAnEditsDisksIsLostAndTheOtherAway) {
+TEST_F(PagesOfAnOperator, AreMarkedAsPerhapsOldIfOneOfAnEditsDisksIsLostAndTheOtherAway) {
   up_ = all_routers();
   run(3s);
   up_ = {"london/r1", "london/r2"};
@@ -360,7 +359,32 @@ TEST_F(PagesOfAnOperator, KnownBugAreMarkedAsPerhapsOldIfOneOfAnEditsDisksIsLost
   up_.erase("london/r2");
   run(3s);
   EXPECT_EQ(edit(), std::pair(kNone, Pages{}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(may_be_old_), "may_be_old_");
+  EXPECT_TRUE(may_be_old_);
+  edit({kBenches}, "ben");
+  restart("london/r1");
+  run(3s);
+  edit();
+  EXPECT_TRUE(may_be_old_);
+
+  up_ = all_routers();
+  run(3s);
+  up_.erase("london/r2");
+  EXPECT_EQ(edit(), std::pair(kNone, kGoals));
+  EXPECT_FALSE(may_be_old_);
+}
+
+TEST_F(PagesOfAnOperator, AFileThatCannotBeReadHoldsUpNoOtherOperatorsPages) {
+  edit({kGoals});
+  const fs::path annas = folder("london/r1") / PageFolder::file_of("anna");
+  fs::remove(annas);
+  fs::create_symlink("/proc/self/mem", annas);  // Reading it fails with EIO.
+  restart("london/r1");
+  up_.erase("london/r3");
+  ASSERT_NO_THROW(run(3s));
+  EXPECT_EQ(edit({kBenches}, "ben"), std::pair(kNone, kBenches));
+  fs::remove(annas);
+  run(2s);
+  EXPECT_EQ(PageFolder(folder("london/r1")).read(annas.filename()).pages(), kGoals);
 }
 
 TEST(PageBook, ASecondSaveOfALongNameCanBeNamedInAnEdit) {

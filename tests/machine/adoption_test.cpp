@@ -56,6 +56,24 @@ TEST_F(Adopting, ByInstalmentsChangesNothingUntilTheLastAndKeepsShapesThatAreLef
   EXPECT_THAT(sources_at(kOut1, kept), ElementsAre(camera(7)));
 }
 
+TEST_F(Adopting, CallsOffAllOfASalvoThatLosesAnOutput) {
+  const FrameNumber frame = tick + 500;
+  press("anna", Take{{{kOut1, {camera(7)}}, {kOut2, {camera(8)}}}, frame, frame, true});
+  press("anna", exact(kOut1, 9, frame + 1));
+  enter({.adopt = adopt_of(kWithout, tick, 5)});
+  EXPECT_EQ(on_air(kOut1, frame), camera(1));
+  EXPECT_EQ(on_air(kOut1, frame + 1), camera(9));
+}
+
+TEST_F(Adopting, CallsOffAllOfASalvoThatLosesACamera) {
+  const FrameNumber frame = tick + 500;
+  press("anna", Take{{{kOut1, {camera(7)}}, {kOut2, {camera(8)}}}, frame, frame, true});
+  press("anna", exact(kOut3, 9, frame));
+  review({{kOut2, 0, camera(8), camera(2)}});
+  EXPECT_EQ(on_air(kOut1, frame), camera(1));
+  EXPECT_EQ(on_air(kOut3, frame), camera(9));
+}
+
 TEST_F(Adopting, IsNotReviewedWhileThereAreMoreMisfits) {
   enter({.adopt = adopt_of(kWith, tick, 5)});
   enter({.review = Review{.version = 5, .cold = tick, .has_more = true}});

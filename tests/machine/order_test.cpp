@@ -39,6 +39,44 @@ TEST(Cancels, RemoveEveryBookingOfThatName) {
   EXPECT_EQ(machine.on_air(kOut1, kForever), camera(1));
 }
 
+/// A sender has booked under one number in two of its runs.
+class Namesakes : public testing::Test, protected Machine {
+ protected:
+  void book_in_a_new_run(Take booking) {
+    tick += kAnswerLifeFrames + 100;
+    sequence = 0;
+    ASSERT_EQ(press("anna", std::move(booking)).result, Result::kAck);
+  }
+
+  const Cancel by_name{{"anna", 1}};
+  const FrameNumber frame = kStart + 9000;
+};
+
+TEST_F(Namesakes, AreCancelledOnlyByTheirFrames) {
+  book_in_a_new_run(exact(kOut1, 7, frame));
+  book_in_a_new_run(exact(kOut2, 8, frame));
+  EXPECT_EQ(press("anna", by_name).result, Result::kRefused);
+  EXPECT_EQ(press("anna", CancelAt{frame, kOut2}).result, Result::kAck);
+  EXPECT_EQ(on_air(kOut1, frame), camera(7));
+  EXPECT_EQ(on_air(kOut2, frame), camera(2));
+}
+
+TEST_F(Namesakes, TheOlderOutlastsACancelThatComesTooLateForTheNewer) {
+  book_in_a_new_run(exact(kOut1, 7, frame));
+  book_in_a_new_run(exact(kOut2, 8, frame - 5000));
+  tick = frame - 4000;
+  EXPECT_EQ(press("anna", by_name).result, Result::kRefused);
+  EXPECT_EQ(on_air(kOut1, frame), camera(7));
+}
+
+TEST_F(Namesakes, TheNewerHasTheNameOnceTheOlderHasAired) {
+  book_in_a_new_run(exact(kOut1, 7, frame - 5000));
+  book_in_a_new_run(exact(kOut2, 8, frame));
+  tick = frame - 4990;
+  EXPECT_EQ(press("anna", by_name).result, Result::kAck);
+  EXPECT_EQ(on_air(kOut2, frame), camera(2));
+}
+
 TEST(Retiming, MovesASalvoAsAWhole) {
   Machine machine;
   const FrameNumber frame = kStart + 9001;

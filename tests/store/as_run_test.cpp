@@ -256,6 +256,38 @@ TEST_F(AsRunFolderTest, KeepsEveryCutOfALongBusyMatch) {
   EXPECT_TRUE(read() == match);
 }
 
+TEST_F(AsRunFolderTest, ASoundIsFoundWhereAShufflePicksFromIt) {
+  AsRun cut = cut_at(kMidnight);
+  cut.sources.push_back({id_of("v1/mix"), "v1/mix [v1/crowd:1-2; v1/anna:1]"});
+  cut.sound_levels = 1;
+  add({cut});
+  for (const std::string sound : {"v1/mix", "v1/crowd", "v1/anna", "v1/ann"}) {
+    const AsRunSearch search{.sources = {name_of_the_day(sound)}};
+    EXPECT_EQ(read({search}).empty(), sound == "v1/ann") << sound;
+    EXPECT_EQ(search.matches(cut), sound != "v1/ann") << sound;
+  }
+}
+
+TEST_F(AsRunFolderTest, ADayThatCannotBeReadIsPutAsideUntilItCan) {
+  add({cut_at(kMidnight)});
+  reopen();
+  const fs::path day = scratch.path() / "2030-03-27.db";
+  fs::rename(day, scratch.path() / "sound");
+  fs::create_directory(day);  // Every read of it fails.
+  EXPECT_THROW(folder->survey(), std::runtime_error);
+  EXPECT_TRUE(fs::exists(day));
+  std::this_thread::sleep_for(10s);
+  EXPECT_THROW(folder->survey(), std::runtime_error);
+  ASSERT_NO_THROW(add({cut_at(kMidnight + 1s)}));
+
+  const fs::path aside = day.string() + ".unreadable";
+  ASSERT_TRUE(fs::remove(aside));
+  fs::rename(scratch.path() / "sound", aside);
+  folder->scrub();
+  EXPECT_THAT(read(), ElementsAre(cut_at(kMidnight), cut_at(kMidnight + 1s)));
+  EXPECT_FALSE(fs::exists(aside));
+}
+
 TEST_F(AsRunFolderTest, OnlyAWholeDayExpiresAndItsSpaceIsGivenBack) {
   add({cut_at(kMidnight - 1s), cut_at(kMidnight), cut_at(kMidnight + 24h)});
   for (int times = 0; times < 3; ++times) folder->expire_a_day(kMidnight + 23h, Inherited::kStays);

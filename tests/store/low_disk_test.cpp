@@ -46,7 +46,8 @@ TEST_F(LowDisk, TheLogsReserveLeavesRoomForTokensAndGrowsOnceThereIsMore) {
   StoreFile file(scratch.path() / "schedule.db");
   for (int saves = 0; saves < 3; ++saves) save(file);
   EXPECT_NO_THROW(write_private_file(scratch.path() / "tokens", std::string(100'000, 't')));
-  EXPECT_GT(log_bytes(), 3 << 20);
+  EXPECT_GE(log_bytes(), kStoreLogBytes);
+  EXPECT_GT(fs::space(scratch.path()).available, 3 * kStoreLogBytes) << "for two more routers' stores";
 
   ASSERT_TRUE(resize(MS_REMOUNT, 3 * kStoreStepBytes));
   save(file);

@@ -15,6 +15,7 @@
 #include "support/adopt.h"
 #include "support/as_run.h"
 #include "support/scratch.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
@@ -99,6 +100,27 @@ TEST(Migration, TheOldLogStaysUntilItIsGivenALife) {
   EXPECT_TRUE(std::filesystem::is_empty(log.path()));
 }
 
+/// An order would otherwise start from its schedule, with bookings that have since been cancelled.
+TEST(Migration, NotesThatARouterOfFormat5HadLostItsSeat) {
+  constexpr Id kWorld{7};
+  schedule::Ledger ledger{.generation = {.era = 1, .number = 5}};
+  for (std::uint32_t place = 0; place < 3; ++place)
+    ledger.state.seats.places.at(place) = {.node = Id{place + 1}, .ticket = Ticket{place + 1}};
+  for (const Id first : {Id{1}, Id{4}}) {
+    const Scratch store;
+    {
+      StoreFile file(store / "schedule.db");
+      file.begin();
+      file.add(kWorld, {.papers = {.ticket = Ticket{1}}, .snapshot = encode(ledger)});
+      file.add({"show/seats", encode(SeatingTable{{{kWorld, {1, 5, 100, {first, Id{2}, Id{3}}}}}})});
+      file.commit();
+    }
+    Database(store / "schedule.db").execute("PRAGMA user_version = 5");
+    EXPECT_EQ(SqliteStore(store.path(), real_platform(), Show()).get("show/seats-left").value_or(Buffer()),
+              first == Id{1} ? Buffer() : encode(std::set{kWorld}));
+  }
+}
+
 int writes_left = 0;
 
 /// The last write is torn.
@@ -107,11 +129,15 @@ ssize_t write_until_the_end(int file, const void* bytes, std::size_t count, off_
   _exit(pwrite(file, bytes, count / 2, at) < 0 ? 2 : 1);
 }
 
-TEST(Migration, MayBeCutShortAtAnyWrite) {
+/// Each shard takes every so manyth write, from its own number on.
+constexpr int kShards = 8;
+class MigrationInShards : public testing::TestWithParam<int> {};
+
+TEST_P(MigrationInShards, MayBeCutShortAtAnyWrite) {
   spdlog::set_level(spdlog::level::off);
   const ShowPtr show = load_show(kFixture / "show.toml");
-  int writes = 0;
-  for (int status = 1; status != 0; ++writes) {
+  int writes = GetParam();
+  for (int status = 1; status != 0; writes += kShards) {
     const Scratch store;
     std::filesystem::copy(kFixture / "schedule.db", store.path());
     const pid_t child = fork();
@@ -125,10 +151,11 @@ TEST(Migration, MayBeCutShortAtAnyWrite) {
     ASSERT_EQ(waitpid(child, &status, 0), child);
     ASSERT_TRUE(WIFEXITED(status));
     SCOPED_TRACE(writes);
+    EXPECT_TRUE(status != 0 || writes >= 20);
     expect_whole(store, *show);
   }
-  EXPECT_GT(writes, 20);
 }
+INSTANTIATE_TEST_SUITE_P(Writes, MigrationInShards, testing::Range(0, kShards));
 
 }  // namespace
 }  // namespace framelock

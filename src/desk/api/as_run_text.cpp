@@ -113,7 +113,9 @@ std::string as_run_json(const std::vector<AsRun>& cuts, const std::string& next,
                     timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()), sound,
                     json_origin(cut), is_exact(cut), is_fallback(cut),
                     cut.is_off_air ? R"(,"off_air":true)" : "",
-                    cut.dated_ahead > 0ns ? R"(,"dated_ahead":true)" : ""));
+                    cut.is_superseded       ? R"(,"superseded":true)"
+                    : cut.dated_ahead > 0ns ? R"(,"dated_ahead":true)"
+                                            : ""));
   }
   text += R"(],"missing":[)";
   for (const std::string& production : missing) add_item(text, json_string(production));
@@ -125,13 +127,11 @@ std::string as_run_csv_rows(const std::vector<AsRun>& cuts) {
   std::string text;
   text.reserve(kRoomForCutBytes * cuts.size());
   for (const AsRun& cut : cuts) {
-    if (cut.is_notice()) {
-      text += csv_row(cut, "", cause_of(cut), cut.id.sequence, false);
-      continue;
-    }
-    text += csv_row(cut, cut.operator_name, cut.id.sender, cut.id.sequence, is_exact(cut));
+    text += cut.is_notice() ? csv_row(cut, "", cause_of(cut), cut.id.sequence, false)
+                            : csv_row(cut, cut.operator_name, cut.id.sender, cut.id.sequence, is_exact(cut));
     // The columns are fixed, so a cut's mark is a notice after it.
     if (cut.is_off_air) text += csv_row(cut, "", "off_air", 0, false);
+    if (cut.is_superseded) text += csv_row(cut, "", "superseded", 0, false);
   }
   return text;
 }

@@ -84,9 +84,12 @@ void Disk::mark_inherited(ShowTime day) {
   holdings_.reset();
 }
 
-void Disk::expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) {
+void Disk::expire_a_day(ShowTime before, Inherited inherited, std::set<ShowTime> spared,
+                        std::function<void(Holdings)> done) {
   const auto oldest = std::ranges::find_if(contents.log.rows(), [&](const auto& row) {
-    return inherited == Inherited::kExpires || !contents.inherited_days.contains(day_of(row.second.time));
+    const ShowTime day = day_of(row.second.time);
+    return !spared.contains(day) &&
+           (inherited == Inherited::kExpires || !contents.inherited_days.contains(day));
   });
   if (oldest == contents.log.rows().end()) return;
   const ShowTime day = day_of(oldest->second.time);

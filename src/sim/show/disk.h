@@ -36,7 +36,8 @@ class Disk final : public schedule::Store, public AsRunDisk {
   void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) override;
   void refile(VolumeId volume, WindBack wind_back) override;
   void mark_inherited(ShowTime day) override;
-  void expire_a_day(ShowTime before, Inherited inherited, std::function<void(Holdings)> done) override;
+  void expire_a_day(ShowTime before, Inherited inherited, std::set<ShowTime> spared,
+                    std::function<void(Holdings)> done) override;
   void add_status(Status& /*status*/) const override {}
 
   /// Its machine has died. The sync that was under way may or may not have happened, and the rest are lost.
