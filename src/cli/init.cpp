@@ -5,6 +5,7 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "setup/founding.h"
+#include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 #include "show/starter.h"
@@ -52,6 +53,8 @@ void write_secrets(const fs::path& file, bool is_key_new) {
   const bool had_key = fs::exists(key) && !is_key_new && !give_up_undone_upgrade(*show);
   if (is_key_new) replace_show_key(*show);
   const auto written = write_missing_bundles(*show);
+  // One that was there already may be from a write that failed.
+  for (const auto& [id, node] : show->nodes) sync_folders_above(bundle_file(*show, node));
   if (!had_key && fs::exists(key))
     fmt::print("Wrote {}, which alone can change the show. Keep a copy, and give it to no node.\n",
                key.string());

@@ -37,8 +37,8 @@ struct Step {
     const std::vector<Id> in_order = outputs_in_order();
     if (std::ranges::any_of(in_order, [&](Id id) { return is_overtaken_on(id); })) return Reason::kOvertaken;
     const Reason reason = std::visit(*this, command.action);
+    if (reason == Reason::kNone) bring_followers_along();
     if (reason != Reason::kNone || command.replaces) return reason;
-    bring_followers_along();
     for (const Id id : in_order)
       note_as_last(state.outputs.at(id), was_kept_beside(id) ? kSideRecord : kMainRecord);
     return reason;

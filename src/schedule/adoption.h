@@ -21,6 +21,7 @@ struct TakeName {
   std::string sender;
   std::uint64_t sequence = 0;
   std::uint32_t namesakes = 0;
+  Id left_to{};
 
   auto operator<=>(const TakeName&) const = default;
 };

@@ -186,10 +186,11 @@ struct CommandBatch {
   schedule::SeatChanges seats;
   bool follows_another_log = false;  ///< The production has rows from before its schedule began from nothing.
   bool is_for_tidying = false;       ///< It counts though it has nothing else. See `needs_tidying`.
+  std::optional<std::map<Id, Id>> leaders;  ///< As in Adopt, for a state whose last one did not give them.
 
   bool empty() const {
     return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() &&
-           catalogue.empty() && !follows_another_log && !is_for_tidying;
+           catalogue.empty() && !follows_another_log && !is_for_tidying && !leaders;
   }
 };
 

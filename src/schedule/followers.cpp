@@ -75,11 +75,13 @@ void give_back_layers(Switch& cut) {
   std::ranges::sort(cut.kept);
 }
 
-/// A layer that is in step already, and that the leader's cut leaves, is left too. It may be on a fallback.
+/// A layer that the leader's cut leaves is left too, if it shows the same, or has its own fallback for that.
 void borrow_layers(const Switch& before, Switch& cut, const Switch& leaders, std::size_t layers) {
   for (Level layer = 0; layer < std::min(layers, kMaxLayers); ++layer) {
-    const Id wanted = chosen_on(leaders, layer);
-    if (!keeps(cut, layer) || (keeps(leaders, layer) && chosen_on(before, layer) == wanted)) continue;
+    const Id wanted = leaders.cameras[layer];
+    const bool is_in_step =
+        before.cameras[layer] == wanted || stands_in_for(before, layer) == chosen_on(leaders, layer);
+    if (!keeps(cut, layer) || (keeps(leaders, layer) && is_in_step)) continue;
     std::erase(cut.kept, layer);
     cut.borrowed.push_back(layer);
     cut.cameras[layer] = wanted;
@@ -93,6 +95,21 @@ void drop_leaders_cuts(OutputState& follower, FrameNumber from) {
     give_back_layers(at->second);
     follow_on(std::prev(at)->second, at->second, follower.layers());
     at = at->second.with_leader == WithLeader::kWholly ? cuts.erase(at) : std::next(at);
+  }
+}
+
+/// An older release marked no cut as a leader's. Those name the leader's pictures, and nothing else.
+void set_first_leader(const ScheduleState& state, OutputState& follower, Id id) {
+  if (follower.leader) return;
+  follower.leader = id;
+  const OutputState* leader = find_leader(state, follower, id);
+  if (leader == nullptr) return;
+  for (auto& [frame, cut] : follower.cuts) {
+    const Switch* leaders = lookup(leader->cuts, frame);
+    if (leaders == nullptr || leaders->id != cut.id || !is_followed(*leaders, leader->layers())) continue;
+    const Switch copy = copy_for(follower, *leaders);
+    if (copy.on_its_levels(copy.cameras) == cut.on_its_levels(cut.cameras))
+      cut.with_leader = WithLeader::kWholly;
   }
 }
 
@@ -127,9 +144,11 @@ void adopt_leaders(ScheduleState& state, FrameNumber tick, FrameNumber from,
                    const std::map<Id, Id>& leaders) {
   for (auto& [id, output] : state.outputs) {
     const Id leader = leaders.contains(id) ? leaders.at(id) : Id{};
+    set_first_leader(state, output, leader);
     if (std::exchange(output.leader, leader) == leader) continue;
     if (leader != Id{}) drop_leaders_cuts(output, from);
     for (auto& [frame, cut] : output.cuts) {
+      if (cut.with_leader == WithLeader::kWholly) cut.left_to = id;
       cut.with_leader = WithLeader::kNo;
       cut.borrowed.clear();
     }
@@ -141,8 +160,14 @@ void learn_leaders(ScheduleState& state, const Command& command) {
   if (command.version != state.adoption.version) return;
   for (const auto& [id, leader] : command.leaders) {
     OutputState* follower = lookup(state.outputs, id);
-    if (follower != nullptr && !follower->leader) follower->leader = leader;
+    if (follower != nullptr) set_first_leader(state, *follower, leader);
   }
+}
+
+void learn_leaders(ScheduleState& state, FrameNumber tick, const std::map<Id, Id>& leaders) {
+  for (auto& [id, output] : state.outputs)
+    set_first_leader(state, output, leaders.contains(id) ? leaders.at(id) : Id{});
+  keep_all_in_step(state, tick);
 }
 
 void keep_in_step(ScheduleState& state, OutputState& follower, FrameNumber from) {

@@ -18,6 +18,8 @@ void add_followers(const ScheduleState& state, const Command& take, Changes& cha
 void adopt_leaders(ScheduleState& state, FrameNumber tick, FrameNumber from, const std::map<Id, Id>& leaders);
 /// Keeps what a command says of leaders, where no Adopt has said it.
 void learn_leaders(ScheduleState& state, const Command& command);
+/// The same from a router, which names every follower.
+void learn_leaders(ScheduleState& state, FrameNumber tick, const std::map<Id, Id>& leaders);
 
 /// Makes an output's cuts obey the rules above, from a frame that no lease covers. Does nothing unless it
 /// follows another.

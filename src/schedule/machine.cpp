@@ -176,6 +176,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
   if (is_time_to_tidy(state, tick)) tidy(state, tick);
   state.changed = tick;
   change_seats(state.seats, tick, schedule::reach_of(state.rate, state.lead), batch.seats);
+  if (batch.leaders) learn_leaders(state, tick, *batch.leaders);
   if (batch.adopt || batch.follows_another_log) {
     number_rows(state, tick);
     if (batch.adopt) call_off_rest(state, tick, apply(state, tick, *batch.adopt));

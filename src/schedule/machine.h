@@ -57,8 +57,9 @@ struct Switch {
   ShowTime pressed;
   /// How many other bookings have since been given its `id`, by a sender that started its numbers again.
   std::uint32_t namesakes = 0;
+  Id left_to{};  ///< An output that got it as a follower, and has kept it as a booking of its own.
 
-  TakeName name_at(FrameNumber frame) const { return {frame, id.sender, id.sequence, namesakes}; }
+  TakeName name_at(FrameNumber frame) const { return {frame, id.sender, id.sequence, namesakes, left_to}; }
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.
   Sources on_its_levels(Sources sources) const {

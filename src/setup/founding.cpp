@@ -44,7 +44,6 @@ void write_once(const fs::path& note, const Buffer& bytes) {
   fs::remove(draft);
   if (error && error != std::errc::file_exists)
     throw InputError(fmt::format("{}: cannot be written: {}", note.string(), error.message()));
-  sync_folder(note.parent_path());
 }
 
 ShowKey draw_another_shows_key(const fs::path& secrets) {
@@ -81,6 +80,7 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
     sign(first, key.id, key.key);
     write_once(note, encode(first));
   }
+  sync_folder(secrets);  // A note that was there may be from a write that failed.
   const std::optional<ShowFile> first = read_note(note);
   if (!first || !is_approved(*first, key.id, key.key.public_key()))
     throw InputError(note.string() + ": cannot be read, or is damaged");
@@ -98,6 +98,7 @@ void finish_founding(const fs::path& secrets) {
         note_of(secrets, "founded"),
         "This show has been founded. Keep this file with its key, so that it is not founded again.\n");
   }
+  sync_folder(secrets);  // A note that was there may be from a write that failed.
 }
 
 bool give_up_undone_upgrade(const Show& show) {

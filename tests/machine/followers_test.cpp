@@ -137,6 +137,25 @@ TEST_F(Follower, KeepsItsOwnFallbackOnALayerThatTheTakeLeaves) {
   EXPECT_EQ(shown(kFollower, tick), (Sources{kBars, camera(3), kFollow}));
 }
 
+TEST_F(Follower, GetsItsLeadersFallbackOnALayerThatABookingLeaves) {
+  must("ben", Take{{{kFollower, {camera(5), camera(6)}}}});
+  must("anna", booking(kLeader, {camera(3), kNotNamed}));
+  JudgedCommand fallback = judged("router", Take{{{kLeader, {kNotNamed, kBars}}}});
+  fallback.command.replaces = 0;
+  ASSERT_EQ(apply(fallback).result, Result::kAck);
+  EXPECT_EQ(shown(kFollower, kBooked), (Sources{camera(3), kBars, kFollow}));
+}
+
+TEST(FollowerOfAnOlderRelease, HasItsLeadersBookingsAsTheLeadersOnceThatIsKnown) {
+  Pair pair;
+  const Sources pictures{camera(3), camera(4)};
+  pair.press("anna", Take{{{kLeader, pictures}, {kFollower, pictures}}, kBooked, kBooked, true});
+  apply_slot(pair.state, pair.tick, 0, {.leaders = std::map<Id, Id>{{kFollower, kLeader}}});
+  pair.press("ben", Lock{kFollower});
+  EXPECT_EQ(pair.press("anna", CancelAt{kBooked, kLeader}).result, Result::kAck);
+  EXPECT_EQ(pair.on_air(kFollower, kBooked), camera(1));
+}
+
 TEST_F(Follower, ThatATakeDoesNotListIsRefusedAndStopsNoRouter) {
   must("ben", booking(kFollower, {kBars, kBars}));
   JudgedCommand odd = judged("anna", booking(kLeader, {camera(3), camera(4)}));

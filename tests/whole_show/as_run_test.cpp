@@ -242,6 +242,31 @@ TEST(AsRunLog, KnownBugACutThatAirsWhileAllDisksHangOutlastsAPowerCut) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.front().operator_name, "anna"), "anna");
 }
 
+/// journal/bug-log-what-is-left.md explains this and the next.
+TEST(AsRunLog, KnownBugABookingThatAirsWhileAllDisksHangIsGivenAsAired) {
+  Studio studio;
+  const FrameNumber frame = studio.leaving_in(2s);
+  studio.press(Take{to(2), frame, frame, true});
+  for (const std::string& router : kRouters)
+    disk_of(studio, router).holds_up_schedules = disk_of(studio, router).holds_up_log = true;
+  ASSERT_EQ(studio.shown(frame), "v1/cam2");
+  restart(studio, kRouters, studio.show);
+  const AsRun booking = fetch(studio, {{.operators = {"anna"}}}).cuts.at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(booking.is_off_air), "is_off_air");
+}
+
+TEST(AsRunLog, KnownBugAnyNumberOfRowsWaitForAFullDisk) {
+  Studio studio;
+  Disk disk(studio.world, 1);
+  WaitingRows waiting(studio.desk(), disk, disk);
+  AsRun row = cut_at(studio.world.now());
+  for (; row.number <= 50'000; row.time += 20ms) {
+    ++row.number;
+    waiting.add(row);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting.rows().rows().size(), row.number), "50000");
+}
+
 TEST(AsRunLog, AnOutputThatBeginsAfreshIsLogged) {
   Studio studio;
   studio.press(Take{to(2)});

@@ -31,6 +31,14 @@ bool list_outputs(const Show& show, const Production& production, const Schedule
   return true;
 }
 
+std::map<Id, Id> leaders_in(const Show& show, const Production& production) {
+  std::map<Id, Id> leaders;
+  for (const Id id : production.outputs) {
+    if (const Id leader = show.outputs.at(id).leader; leader != Id{}) leaders[id] = leader;
+  }
+  return leaders;
+}
+
 bool knows(const Show& show, Id output, const Sources& sources) {
   return show.outputs.contains(output) && std::ranges::all_of(named_sources(sources), [&](Id source) {
            return show.flows.contains(source) || show.stills.contains(source) ||
@@ -123,14 +131,18 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
   const auto objections = [&](const Show& of) {
     return of.proposed ? find_objections(of, member_.state(), leaving) : std::vector<std::string>();
   };
+  // An older release's schedule does not know which outputs follow.
+  const auto lacks_leader = [](const auto& output) { return !output.second.leader; };
+  if (const Show* adopted = show_numbered(adoption().version);
+      adopted != nullptr && std::ranges::any_of(member_.state().outputs, lacks_leader))
+    batch.leaders = leaders_in(*adopted, adopted->productions.at(id_));
   if (adoption().is_before(show.version) && are_peers_ready(now)) {
     Adopt& adopt = batch.adopt.emplace(Adopt{show.version, show.digest, show.rate});
     Changes initial;
-    std::map<Id, Id>& leaders = adopt.leaders.emplace();
+    adopt.leaders = leaders_in(show, production);
     for (const Id id : production.outputs) {
       const Output& output = show.outputs.at(id);
       initial[id] = output.initial;
-      if (output.leader != Id{}) leaders[id] = output.leader;
     }
     adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
     adopt.objections = objections(show);
