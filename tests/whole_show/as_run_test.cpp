@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <list>
+
 #include "as_run/log.h"
 #include "as_run_rig.h"
 #include "desk/api/as_run_text.h"
@@ -109,8 +111,11 @@ TEST(AsRunLog, WhatReleaseOneStoredIsKeptAndCopiedUntilTheShowSetsALife) {
   disk_of(studio, "a/r1").mark_inherited(day_of(inherited.time));
   studio.world.run_for(10s);
   Disk& copy = disk_of(studio, "a/r2");
+  // The router is not told of these deletions, so it would copy the days again.
+  copy.holds_up_log = true;
+  std::list<AsRunLog> logs;  // Each must outlast what it posts to the node.
   const auto expire = [&] {
-    AsRunLog log(studio.desk(), copy, copy);
+    AsRunLog& log = logs.emplace_back(studio.desk(), copy, copy);
     log.on_show();
     for (const Duration uptime : {0h, 1h}) log.poll(MonoTime(uptime));
   };
