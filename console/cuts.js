@@ -77,7 +77,7 @@ export class CutList {
     for (const { name, bookings } of outputs) {
       for (const booking of bookings) {
         this.#settle(booking);
-        const key = commandOf(booking);
+        const key = `${booking.frame} ${commandOf(booking)}`;
         const [others, shot] = [byCommand.get(key), booking.changes ?? booking.cameras];
         const own = describeCut(name, { ...booking, cameras: shot });
         byCommand.set(key, {

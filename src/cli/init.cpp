@@ -5,6 +5,7 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "setup/founding.h"
+#include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 #include "show/starter.h"
@@ -62,10 +63,12 @@ void finish_upgrade(const Show& show) try {
 void write_secrets(const fs::path& file, bool is_key_new) {
   const ShowPtr show = load_show(file);
   const fs::path key = show_key_file(show->secrets);
-  const bool had_key = fs::exists(key) && !is_key_new;
+  const bool had_key = fs::exists(key) && !is_key_new && !give_up_undone_upgrade(*show);
   if (is_key_new) replace_show_key(*show);
   const bool is_upgrade = has_bundle_from_before_shares(*show);
   const auto written = write_missing_bundles(*show);
+  // One that was there already may be from a write that failed.
+  for (const auto& [id, node] : show->nodes) sync_folders_above(bundle_file(*show, node));
   if (!had_key && fs::exists(key))
     fmt::print("Wrote {}, which alone can change the show. Keep a copy, and give it to no node.\n",
                key.string());

@@ -29,6 +29,9 @@ with Air() as air, Plant(text("out0")) as plant:
     near, far = (plant.cut("p/out0", "v/cam1", frame=frame_now() + 50 * seconds) for seconds in (20, 3600))
     plant.end(by=signal.SIGTERM)
     record_rig.BINARY = new
+    plant.must("secrets", "show.toml")
+    for node in nodes:
+        plant.install(node)
     plant.start(*nodes)
     if not wait_for(plant.is_live, 10):
         give_up("the show did not come back")
