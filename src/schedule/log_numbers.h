@@ -38,6 +38,8 @@ enum class RowCause : std::uint8_t {
 struct WindBack {
   ShowTime to;        ///< Rows from this time on are dated ahead.
   ShowTime filed_at;  ///< Such a row belongs its number of nanoseconds after this, which is just before `to`.
+  /// The clocks were right, but the schedule ran on after an order had started a later era elsewhere.
+  bool is_superseded = false;
 
   bool operator==(const WindBack&) const = default;
 };
@@ -72,6 +74,7 @@ struct NumberedRow {
   CommandId id;             ///< A restart has only a sequence, which is the first frame that was not saved.
   bool is_off_air = false;  ///< A booking that fell due between two generations.
   std::uint64_t file = 0;   ///< The digest of the show file by which its frame is made. Zero if not known.
+  Sources under;            ///< As in Switch.
 
   /// A notice is a moment after its frame's capture, so that it follows a cut on that frame.
   ShowTime time() const;

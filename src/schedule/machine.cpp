@@ -59,6 +59,7 @@ bool is_sound(const OutputState& output) {
   const auto fits = [&](const Cuts::value_type& cut) {
     return is_frame(cut.first) && cut.second.cameras.size() == output.levels() &&
            (cut.second.lost.empty() || cut.second.lost.size() == output.levels()) &&
+           (cut.second.under.empty() || cut.second.under.size() == output.levels()) &&
            std::ranges::all_of(cut.second.kept, is_level) &&
            std::ranges::all_of(cut.second.borrowed, is_layer);
   };
@@ -177,12 +178,13 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
   if (is_time_to_tidy(state, tick)) tidy(state, tick);
   state.changed = tick;
   change_seats(state.seats, tick, schedule::reach_of(state.rate, state.lead), batch.seats);
+  if (batch.leaders) learn_leaders(state, tick, *batch.leaders);
   if (batch.adopt || batch.follows_another_log) {
     number_rows(state, tick);
-    if (batch.adopt) apply(state, tick, *batch.adopt);
+    if (batch.adopt) call_off_rest(state, tick, apply(state, tick, *batch.adopt));
     note_outputs(state, tick, batch.follows_another_log);
   }
-  if (batch.review) apply(state, tick, *batch.review);
+  if (batch.review) call_off_rest(state, tick, apply(state, tick, *batch.review));
   for (const catalogue::Entry& entry : batch.catalogue) catalogue::apply(state.catalogue, tick, entry);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;

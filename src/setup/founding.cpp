@@ -7,6 +7,7 @@
 
 #include "migration/notes.h"
 #include "setup/home.h"
+#include "show/bundle_file.h"
 #include "show/private_file.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
@@ -43,7 +44,12 @@ void write_once(const fs::path& note, const Buffer& bytes) {
   fs::remove(draft);
   if (error && error != std::errc::file_exists)
     throw InputError(fmt::format("{}: cannot be written: {}", note.string(), error.message()));
-  sync_folder(note.parent_path());
+}
+
+ShowKey draw_another_shows_key(const fs::path& secrets) {
+  if (read_show_key(secrets))
+    write_secret_file(note_of(secrets, "key"), read_private_file(show_key_file(secrets)));
+  return draw_show_key(secrets);
 }
 
 std::optional<ShowFile> read_note(const fs::path& note) {
@@ -74,6 +80,7 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
     sign(first, key.id, key.key);
     write_once(note, encode(first));
   }
+  sync_folder(secrets);  // A note that was there may be from a write that failed.
   const std::optional<ShowFile> first = read_note(note);
   if (!first || !is_approved(*first, key.id, key.key.public_key()))
     throw InputError(note.string() + ": cannot be read, or is damaged");
@@ -91,12 +98,24 @@ void finish_founding(const fs::path& secrets) {
         note_of(secrets, "founded"),
         "This show has been founded. Keep this file with its key, so that it is not founded again.\n");
   }
+  sync_folder(secrets);  // A note that was there may be from a write that failed.
+}
+
+bool give_up_undone_upgrade(const Show& show) {
+  if (!is_founded(show.secrets) && !is_being_founded(show.secrets)) return false;
+  bool has_old_bundle = false;
+  for (const auto& [id, node] : show.nodes) {
+    const fs::path file = bundle_file(show, node);
+    if (!fs::exists(file)) continue;
+    if (read_bundle(file).show.id != ShowId{}) return false;
+    has_old_bundle |= node.role == Role::kRouter;
+  }
+  if (has_old_bundle) draw_another_shows_key(show.secrets);
+  return has_old_bundle;
 }
 
 ShowKey become_another_show(const Show& show) {
-  if (const std::optional<ShowKey> old = read_show_key(show.secrets))
-    write_secret_file(note_of(show.secrets, "key"), read_private_file(show_key_file(show.secrets)));
-  const ShowKey key = draw_show_key(show.secrets);
+  const ShowKey key = draw_another_shows_key(show.secrets);
   write_missing_bundles(show);
   return key;
 }

@@ -111,7 +111,7 @@ void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest&
   if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
     if (!usher_.is_superseded(now)) watchers_.on_watch(now, desk, *watch);
   } else {
-    era_asker_.order(now);
+    era_asker_.order(now, std::get<StartOrder>(inquiry.what).survivor);
   }
 }
 
@@ -131,7 +131,7 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
-  if (usher_.is_seated()) log_.follow(*production_, member_.state(), member_.confirmed());
+  if (usher_.is_seated()) log_.follow(*production_, member_.ledger(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow(member_.take_state_before_adoption());
 
@@ -187,6 +187,10 @@ std::string ProductionMember::explain_order(MonoTime now) const {
         "It is held by {}, which do not answer. Start them, or order a start on the routers "
         "that are here, which {}.",
         list_names(node_.show(), away), loss_by_order(away.size()));
+  } else if (usher_.is_stranded(now)) {
+    text =
+        "Two of the routers that held it have been removed, or do not answer. Order a start on those that "
+        "are here.";
   } else if (const NodeConfig* leaver = lookup(node_.show().nodes, member_.leaver().value_or(Id{}))) {
     text = fmt::format(
         "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
