@@ -3,7 +3,6 @@
 `retime` takes every cut after the new first tick for one to come, and the longer delay puts that tick in the past.
 --control keeps the delay."""
 import collections
-import threading
 import time
 
 from record_rig import CONTROL, Commands, expect, finish, routers
