@@ -6,6 +6,6 @@
 
 **Fix.** Any destination may say 5.1, and the version's pins keep that once it is gone. Only a new format ends a call: sockets follow the legs, and an order waits for the next call.
 
-**Test.** `hand_off_loses_its_5_1_when_a_destination_is_added`, and `hand_off_hangs_up_when_a_twin_is_added`.
+**Test.** `HandOffInTheShowFile.ItStays51*`, `hand_off_loses_its_5_1_when_a_destination_is_added`, and `hand_off_hangs_up_when_a_twin_is_added`.
 
-**Cost.** A pinned destination has one more member. A version made by 4.0.0 lacks it, so the first edit after an upgrade must not remove the destination that says 5.1.
+**Cost.** A pinned destination has one more member. A version made by 4.0.0 lacks it, so `apply` works it out from the file in force.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "show/address_kind.h"
+#include "show/destination_numbers.h"
 #include "show/edits.h"
 #include "show/input_error.h"
 #include "show/reload.h"
@@ -76,6 +77,9 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   before.show_key = key.key.public_key();
   if (options.is_off_air) before.pins.workers.clear();
   before.pins.catalogue = options.catalogue.value_or(before.pins.catalogue);
+  // Earlier releases did not pin which are 5.1.
+  if (!why_unreadable(in_force, file))
+    before.pins.destinations = destination_numbers(*read_show(in_force, {file}));
   Version next{.show = in_force.show, .number = in_force.number + 1, .file = pack_show(file, &before, names)};
   const ShowPtr to = read_show(next, {file});
   // A forced file may replace one that nobody can read, and so cannot be compared with.

@@ -3,10 +3,12 @@
 #include "hand_off/streams.h"
 #include "plan/feeds.h"
 #include "rtp/sdp.h"
+#include "show/change.h"
 #include "show/destination_numbers.h"
 #include "show/shows.h"
 #include "show/srt_url.h"
 #include "sidecar/jobs.h"
+#include "support/scratch.h"
 
 namespace framelock {
 namespace {
@@ -118,7 +120,8 @@ TEST(HandOffInTheShowFile, ItStays51UntilTheDestinationThatSaidSoTakesThatBack) 
   const std::string monitor = R"({ to = "239.2.2.3:5004" })";
   Pins pins;
   const auto is_5_1_with = [&](const std::string& destinations) {
-    const std::string text = replaced(show_with(kKeys), "48000/2\"", "48000/6\", rtp = [" + destinations + "]");
+    const std::string text =
+        replaced(show_with(kKeys), "48000/2\"", "48000/6\", rtp = [" + destinations + "]");
     pins.destinations = destination_numbers(parse_pinned_show(text, "show.toml", nullptr, pins));
     return streams_of(parse_pinned_show(text, "show.toml", nullptr, pins)).sounds.at(0).is_5_1;
   };
@@ -128,6 +131,18 @@ TEST(HandOffInTheShowFile, ItStays51UntilTheDestinationThatSaidSoTakesThatBack) 
   EXPECT_TRUE(is_5_1_with(""));
   EXPECT_TRUE(is_5_1_with(plant));
   EXPECT_FALSE(is_5_1_with(replaced(plant, "51", "U06")));
+}
+
+TEST(HandOffInTheShowFile, ItStays51ThoughAnEarlierReleaseMadeTheVersionInForce) {
+  const Scratch scratch;
+  const ShowKey key = draw_show_key(scratch / "secrets");
+  const auto file_with = [&](const std::string& keys) {
+    return scratch.write("show.toml", replaced(show_with(kKeys), "48000/2\"", "48000/6\"" + keys));
+  };
+  Version old{key.id, 1,
+              pack_show(file_with(R"(, rtp = { to = "239.2.2.2:5004", channel_order = ["51"] })"), nullptr)};
+  for (DestinationNumber& pin : old.file.pins.destinations.at(id_of("madrid/receiver"))) pin.is_5_1 = false;
+  EXPECT_TRUE(streams_of(*prepare_change(old, file_with(""), key, {}).to).sounds.at(0).is_5_1);
 }
 
 TEST(SrtUrl, IsReadAsFfmpegReadsIt) {
