@@ -46,12 +46,13 @@ std::string channel_filter(int channels) {
 }
 
 /// Before the bytes of each picture, or run of samples, it writes a line with their time and their size.
-std::vector<std::string> command_with(const std::vector<std::string>& conversion) {
+std::vector<std::string> command_with(Duration longest_analysis, const std::vector<std::string>& conversion) {
   std::vector<std::string> command{"ffmpeg",    "-nostdin", "-hide_banner", "-nostats",
                                    "-loglevel", "error",    "-copyts"};
   const auto add = [&](std::initializer_list<std::string> words) { command.insert(command.end(), words); };
   // By default it reads 5 s of a transport stream before it gives anything.
-  add({"-analyzeduration", "1", "-fpsprobesize", "0", "-max_probe_packets", "1"});
+  add({"-scan_all_pmts", "0", "-analyzeduration", std::to_string(longest_analysis / 1us), "-fpsprobesize",
+       "0"});
   // Each thread of a decoder holds a frame back.
   add({"-threads", "2", "-f", "mpegts", "-i", "pipe:0", "-map", "0:0"});
   command.insert(command.end(), conversion.begin(), conversion.end());
@@ -85,16 +86,17 @@ std::vector<std::string> picture_command(const Target& target, Unstated unstated
   } else {
     add({"-c:v", "bitpacked", "-threads", "1"});
   }
-  return command_with(words);
+  return command_with(1us, words);
 }
 
 std::vector<std::string> sound_command(const Target& target) {
   const SoundFormat format = target.sound.value();
   // Between equal counts ffmpeg goes by the channels' names, and loses the last two of ST 302.
-  return command_with({"-af",
-                       fmt::format("{},{},aresample={}", channel_filter(kMaxChannels),
-                                   channel_filter(format.channels), kSampleRate),
-                       "-c:a", fmt::format("pcm_s{}be", 8 * format.word_bytes())});
+  // The analysis ends once the format is known, which LATM states only now and then.
+  return command_with(5s, {"-af",
+                           fmt::format("{},{},aresample={}", channel_filter(kMaxChannels),
+                                       channel_filter(format.channels), kSampleRate),
+                           "-c:a", fmt::format("pcm_s{}be", 8 * format.word_bytes())});
 }
 
 std::size_t read_decoded(Bytes output, const DecodedSink& sink) {

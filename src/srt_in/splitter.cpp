@@ -17,6 +17,8 @@ constexpr std::size_t kLongestHead = 8192;
 constexpr std::int64_t kMostWobble = stamp_ticks(200ms);
 /// No picture stands for longer, and no PES packet holds as much sound.
 constexpr std::int64_t kLongestUnit = stamp_ticks(2s);
+/// The player keeps no room for pictures that are late more rarely.
+constexpr std::int64_t kPaceMemory = stamp_ticks(1200ms);
 
 std::int64_t unwrapped(std::int64_t stamp, std::int64_t near) {
   return near + ((stamp - near + kStampWrap / 2) & (kStampWrap - 1)) - kStampWrap / 2;
@@ -124,10 +126,10 @@ std::int64_t Splitter::offset_for(TrackKind kind, std::int64_t decoded, std::int
   const std::int64_t step = time.step_to(decoded);
   bool jumps = step < 0 || step > kLongestUnit;
   if (kind == kPictureTrack) {
-    // One long step is a gap, and a second is the pace.
-    jumps = step < -kMostWobble ||
-            step > std::min(std::max<std::int64_t>(last_step_, 0) + kMostWobble, kLongestUnit);
-    last_step_ = step;
+    // One long step is a gap, and is closed. Those that keep coming are the pace, and ffmpeg fills them.
+    const bool is_long = step > picture_step_ + kMostWobble;
+    jumps = step < -kMostWobble || step > kLongestUnit || (is_long && since_long_step_ > kPaceMemory);
+    since_long_step_ = is_long ? 0 : since_long_step_ + std::max<std::int64_t>(step, 0);
     if (step > 0 && step <= kMostWobble) picture_step_ = step;
   }
   if (jumps) {

@@ -52,7 +52,7 @@ class Splitter {
   bool has_been_hd_ = false;
   std::int64_t last_stamp_ = 0;                    ///< Of either track, unwrapped.
   std::int64_t picture_step_ = stamp_ticks(40ms);  ///< The last that was no jump.
-  std::int64_t last_step_ = 0;
+  std::int64_t since_long_step_ = stamp_ticks(1h);
   SoundLag lag_;
 };
 
