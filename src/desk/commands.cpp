@@ -190,7 +190,7 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
                     .expires = time + kAnswerTimeout - kExpiryMargin},
           .patience = times.patience,
           .may_be_misread = press.may_be_misread,
-          .version = node_.show().version,
+          .version = press.version.value_or(node_.show().version),
           .only_own = press.only_own};
 }
 

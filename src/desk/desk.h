@@ -41,6 +41,7 @@ struct Press {
   bool may_be_misread = false;           ///< As in Command.
   bool only_own = false;                 ///< Likewise.
   bool only_asks = false;                ///< It may get the answer to an earlier try, but must not be obeyed.
+  std::optional<std::uint64_t> version;  ///< Of the show that read it. By default, the present one.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.

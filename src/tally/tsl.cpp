@@ -44,9 +44,11 @@ std::vector<Buffer> Displays::set(const Show& show, const std::vector<Id>& sourc
     const Lamp* found = lookup(lamps, source);
     const Lamp lamp = found == nullptr || source == Id{} ? Lamp::kOff : *found;
     Told& told = told_[index];
-    told.is_sure = is_sure(source, lamp);
+    const bool was_sure = std::exchange(told.is_sure, is_sure(source, lamp));
     if (!told.is_sure && lamp != Lamp::kRed && told.lamp == Lamp::kOff) continue;
-    if (std::exchange(told.lamp, lamp) != lamp) datagrams.push_back(datagram(show, sources, index));
+    const bool may_have_timed_out = !was_sure && told.is_sure && lamp != Lamp::kOff;
+    if (std::exchange(told.lamp, lamp) != lamp || may_have_timed_out)
+      datagrams.push_back(datagram(show, sources, index));
   }
   return datagrams;
 }

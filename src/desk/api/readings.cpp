@@ -74,6 +74,12 @@ class Reader {
       readings.presses.front().may_be_misread = true;
     }
     if (readings.presses.empty()) std::rethrow_exception(refusal);
+    // Its first try may have been read by a file that this desk never had.
+    const Show& show = *desk_.show();
+    readings.presses.front().may_be_misread |=
+        show.version > 1 && desk_.now() < desk_.started() + kAnswerLife &&
+        show.rate.frame_at(show.applied_at) <= frame_at(show, desk_.started()) &&
+        desk_.best_time() < show.applied_at + kAnswerLife;
     return readings;
   }
 
@@ -101,6 +107,7 @@ class Reader {
 
   /// It may have been pressed under a still earlier file, which this desk never had.
   Readings read_by(const Show& show, Press press) const {
+    press.version = show.version;
     if (!predates_the_desk(press)) return {{std::move(press)}};
     if (show.version > 1 && *press.pressed_frame < show.rate.frame_at(show.applied_at))
       return in_doubt({press});
