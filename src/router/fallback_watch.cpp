@@ -141,7 +141,7 @@ std::optional<SightingsMessage> FallbackWatch::tell(const Scene& scene, std::uin
     const Output* output = lookup(scene.show.outputs, id);
     const Switch& cut = cut_in_force(scene.state.outputs.at(id).cuts, scene.committed)->second;
     std::erase_if(watched.hollow, [&](const auto& tried) {
-      return output == nullptr || !scene.is_usable(*output, tried.first) ||
+      return output == nullptr || !scene.is_usable(*output, tried.first) || scene.is_arriving(tried.first) ||
              std::abs(scene.leaving - tried.second) > scene.show.rate.frames_in(kStartUpGrace);
     });
     bool lacks = false;
@@ -312,6 +312,15 @@ void FallbackWatch::choose_spares(const Scene& scene, const Output& output, cons
     sources[level] = choose(scene, output, level, config.fallback, made.source, is_on_spare(cut, level));
     if (sources[level] == kNotNamed) stranded_.insert(output.id);
   }
+}
+
+std::map<Id, std::map<Id, FrameNumber>> FallbackWatch::on_trial() const {
+  std::map<Id, std::map<Id, FrameNumber>> sources;
+  for (const Id output : stranded_) {
+    const Watched* watched = lookup(outputs_, output);
+    if (watched != nullptr && !watched->hollow.empty()) sources[output] = watched->hollow;
+  }
+  return sources;
 }
 
 std::vector<Command> FallbackWatch::decide(const Scene& scene) {

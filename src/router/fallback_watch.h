@@ -45,6 +45,8 @@ class FallbackWatch {
     std::function<bool(const Output&, Id source)> is_usable;
     /// Whether its venue is holding a camera back, so that a cut to it would have to wait for new frames.
     std::function<bool(Id source)> is_shed;
+    /// Whether the frame that is leaving has come whole, of a source that is `on_trial`.
+    std::function<bool(Id source)> is_arriving;
   };
 
   explicit FallbackWatch(int member) : member_(member) {}
@@ -62,6 +64,9 @@ class FallbackWatch {
 
   /// Outputs that should have fallen back at the last decision, but had nothing usable to go to.
   const std::set<Id>& stranded() const { return stranded_; }
+  /// For those outputs, each fallback that was tried in vain, and when. Its frames should be put together
+  /// though it is off air, to see when it recovers.
+  std::map<Id, std::map<Id, FrameNumber>> on_trial() const;
   const Sightings& sightings_of(int member) const { return members_.at(member); }
 
  private:

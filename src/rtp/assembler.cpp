@@ -30,7 +30,7 @@ Assembler::Assembler(Encoding encoding, Duration period, int ntp_extension, Sink
       follower_(std::move(follower)),
       pool_(std::move(pool)) {}
 
-bool Assembler::add(MonoTime now, const Packet& packet) {
+bool Assembler::add(MonoTime now, const Packet& packet, Duration held_for) {
   if (!is_picture(now, packet)) {
     pass_over(packet.sequence);
     return false;
@@ -40,6 +40,7 @@ bool Assembler::add(MonoTime now, const Packet& packet) {
       slot->bytes + packet.payload.size() > kMaxPayloadsBytes) {
     return false;
   }
+  if (slot->pieces.empty()) slot->frame.held_for = held_for;
   if (!put(*slot, packet)) {
     if (slot->pieces.empty()) slot->opened = 0;
     return false;

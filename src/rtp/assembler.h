@@ -38,6 +38,7 @@ struct Frame {
   std::uint32_t timestamp = 0;
   SequenceRange packets;             ///< With those before it that were passed over.
   MonoTime arrival;                  ///< Of the packet that came first.
+  Duration held_for{};               ///< Of that packet, as in Feed::Owner.
   std::optional<std::uint64_t> ntp;  ///< From any of its packets.
   Payloads payloads;
   std::shared_ptr<PayloadStore> store;  ///< The payloads' bytes last for as long as this is held.
@@ -55,7 +56,7 @@ class Assembler {
             std::shared_ptr<SymbolPool> pool = nullptr);
 
   /// False if the packet is of no use: a copy, too late, not picture, or more than a frame may hold.
-  bool add(MonoTime now, const Packet& packet);
+  bool add(MonoTime now, const Packet& packet, Duration held_for = {});
 
  private:
   static constexpr std::size_t kOpenFrames = 3;

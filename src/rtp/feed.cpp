@@ -8,7 +8,8 @@ std::optional<Sighting> Feed::sight(const Frame& frame) {
   const Timebase& timebase = owner_.timebase();
   Numbering numbering;
   if (timebase.locked) {
-    numbering = numberer.number(frame.timestamp, frame.ntp, timebase.show(frame.arrival));
+    const Duration held_for = numberer.timing() == Timing::kArrival ? frame.held_for : 0ns;
+    numbering = numberer.number(frame.timestamp, frame.ntp, timebase.show(frame.arrival - held_for));
     if (numbering.mismatch) note(Findings::Cause::kTiming, *numbering.mismatch);
     const bool fits = numbering.frame || !numbering.mismatch;
     if (fits && !owner_.claim(sender_)) return std::nullopt;

@@ -28,7 +28,7 @@ class Feed {
   class Owner {
    public:
     virtual MonoTime now() const = 0;
-    /// How long that packet has waited here, for the other leg to fill a hole before it.
+    /// How long that packet has lost to a late leg: by coming on it, or by waiting for it to fill a hole.
     virtual Duration held_for() const = 0;
     virtual const Timebase& timebase() const = 0;
     /// A timestamp on which one of the camera's frames begins.

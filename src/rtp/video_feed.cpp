@@ -29,7 +29,7 @@ bool VideoFeed::add(const Packet& packet) {
                            static_cast<std::int16_t>(packet.sequence - in_second_field_->sequence) > 0 &&
                            payload_format(format_.encoding).is_blank(packet.payload);
   apart.timestamp += names_second || ends_second ? 1 : 0;
-  return assembler_.add(owner_.now(), apart);
+  return assembler_.add(owner_.now(), apart, owner_.held_for());
 }
 
 bool VideoFeed::is_second_field(Bytes payload) const {

@@ -1,6 +1,5 @@
 #include "router/fallback_watch.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "schedule/sound_levels.h"
@@ -133,6 +132,7 @@ class RepeatingReplica {
 
   /// For how many frames the router stops, just after its last picture.
   FrameNumber standstill = 0;
+  Id arriving{};  ///< Off air.
 
   Sources proposed() const { return std::get<Take>(proposals_.at(0).action).changes.at(output_); }
   Id proposed_sound() const { return std::get<Take>(proposals_.at(0).action).changes.at(output_).at(1); }
@@ -145,7 +145,8 @@ class RepeatingReplica {
                                      .committed = leaving,
                                      .leaving = leaving,
                                      .is_usable = [](const Output&, Id) { return true; },
-                                     .is_shed = [](Id) { return false; }};
+                                     .is_shed = [](Id) { return false; },
+                                     .is_arriving = [&](Id source) { return source == arriving; }};
     watch_.tell(scene, 0);
     proposals_ = watch_.decide(scene);
     return !proposals_.empty();
@@ -239,12 +240,14 @@ TEST(FallbackWatch, TriesAHollowFallbackAgainOnceAnotherHasBeenOnAir) {
   }
 }
 
-TEST(FallbackWatch, KnownBugTriesAgainSoonWhenEveryFallbackWasHollow) {
+TEST(FallbackWatch, TriesAHollowFallbackAgainOnceItsFramesComeWhole) {
   RepeatingReplica replica(100ms);
   replica.stand_on("v1/cam2", false);
   ASSERT_EQ(replica.goes_on_to(), id_of("v1/cam3"));
   replica.stand_on("v1/cam3", false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replica.goes_on_to(), id_of("v1/cam2")), "goes_on_to");
+  ASSERT_EQ(replica.goes_on_to(), kNotNamed);
+  replica.arriving = id_of("v1/cam2");
+  EXPECT_EQ(replica.goes_on_to(), id_of("v1/cam2"));
 }
 
 TEST(FallbackWatch, TakesADeadSoundToItsSpareUnderAPictureThatIsOverruled) {

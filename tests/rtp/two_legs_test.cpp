@@ -213,6 +213,23 @@ TEST_P(TwoLegs, TheCameraKeepsItsSenderWhenEitherLegIsLeftAlone) {
 
 INSTANTIATE_TEST_SUITE_P(EveryFormat, TwoLegs, testing::Values(kXs, kJpeg, kRaw));
 
+TEST(TwoLeggedCamera, AFreeOneKeepsItsFramesWhenItsEarlyLegFails) {
+  Venue venue(kRaw, Timing::kArrival);
+  venue.reload([](RtpInput& input) { input.second_leg = {*Address::parse("239.9.1.1:5004")}; });
+  Packer packer;
+  std::vector<Datagrams> sent;
+  for (int count = 0; count < 400; ++count) {
+    const FrameNumber frame = kToday + count;
+    sent.push_back(packer.frame(payloads_of(frame_of(kRaw, frame)), timestamp_of({}, frame)));
+    venue.receive(frame, count < 100 || count >= 300 ? sent.back() : Datagrams{});
+    for (const Buffer& datagram : count >= 2 ? sent[count - 2] : Datagrams{})
+      venue.input.receive(venue.now, venue.timebase, kOnSecondNetwork, datagram, 1);
+    venue.input.poll(venue.now);
+  }
+  for (FrameNumber frame = kToday + 50; frame < kToday + 400; ++frame)
+    ASSERT_TRUE(venue.pictures[frame] == noise_picture(kRaw, frame)) << frame - kToday;
+}
+
 TEST(SecondLegSettings, AreReadAndChecked) {
   const auto source = [](const std::string& leg) {
     const ShowPtr show =

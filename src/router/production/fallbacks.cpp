@@ -23,20 +23,22 @@ void Fallbacks::review(MonoTime now, const Production& production, std::span<con
   }
   if (!node_.timebase().locked) return;
   const Show& show = node_.show();
+  const FrameNumber leaving = production.first_due_from(show.rate, node_.timebase().show(now));
   const FallbackWatch::Scene scene{
       .show = show,
       .production = production,
       .state = member_.state(),
       .first = member_.ledger().first,
       .committed = member_.committed(),
-      .leaving = production.first_due_from(show.rate, node_.timebase().show(now)),
+      .leaving = leaving,
       .is_usable = [&](const Output& output,
                        Id source) { return is_usable(now, production, output, source); },
       .is_shed =
           [&](Id source) {
             const Flow* flow = lookup(show.flows, source);
             return flow != nullptr && outlook_.is_shed(production, *flow);
-          }};
+          },
+      .is_arriving = [&](Id source) { return outlook_.run_in_hand(source, leaving).end > leaving; }};
   if (const auto message = watch_.tell(scene, hash_stills(production))) {
     for (const int peer : schedule::peers_of(place_))
       node_.send(now, production.routers.at(peer), Topic::kSightings, *message);
@@ -50,6 +52,16 @@ void Fallbacks::review(MonoTime now, const Production& production, std::span<con
     command.version = show.version;
     command.id = {node_.self().name, sequence_};
     commands.add(now, production, node_.self().id, {production.id, {command}});
+  }
+}
+
+void Fallbacks::add_standby(std::map<Id, OutputCuts>& outputs) const {
+  for (const auto& [id, sources] : on_trial_) {
+    OutputCuts* const output = lookup(outputs, id);
+    for (const auto& [source, since] : sources) {
+      if (output != nullptr && node_.show().flows.contains(source))
+        output->standby.push_back({.camera = source, .first = since, .backlog = since});
+    }
   }
 }
 

@@ -18,6 +18,9 @@ class Fallbacks {
               PendingCommands& commands);
   /// False if it makes no sense.
   bool on_sightings(MonoTime now, const Production& production, Id from, const SightingsMessage& message);
+  /// Whether `add_standby` has anything new, since the last call.
+  bool settle() { return std::exchange(on_trial_, watch_.on_trial()) != watch_.on_trial(); }
+  void add_standby(std::map<Id, OutputCuts>& outputs) const;
   void add_status(MonoTime now, const Production& production, Status& status) const;
 
  private:
@@ -30,6 +33,7 @@ class Fallbacks {
   const schedule::Member& member_;
   int place_ = 0;
   FallbackWatch watch_{place_};
+  std::map<Id, std::map<Id, FrameNumber>> on_trial_;
   std::uint64_t sequence_ = 0;
 };
 
