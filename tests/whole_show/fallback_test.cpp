@@ -213,6 +213,16 @@ TEST(Fallback, GoesBackUpTheListToOneThatHasReturned) {
   EXPECT_EQ(studio.on_air(), "v1/cam3");
 }
 
+TEST(Fallback, GoesBackToOneThatWasTriedInVainAsSoonAsItsFramesAreInTime) {
+  Guarded studio(R"("v1/cam3", "v1/cam4")",
+                 off(4, 5) + R"({ at_s = 1, for_s = 5, do = "delay", site = "v1", extra_ms = 300, one_way = true })");
+  studio.world.run_for(6s);
+  ASSERT_EQ(studio.on_air(), "a repeat");
+  studio.world.run_for(1500ms);
+  EXPECT_EQ(studio.on_air(), "v1/cam3");
+  EXPECT_EQ(studio.fallbacks().size(), 3);
+}
+
 TEST(Fallback, LetsAnOperatorTakeTheDeadCameraBackUntilItHasLivedAndDiedAgain) {
   Guarded studio(R"("black")", off(2, 1, 19) + off(2, 22));
   studio.world.run_for(3s);
