@@ -3,7 +3,7 @@
 /** @import {Desk} from "./desk.js" */
 /** @import {LoggedCut} from "./types.js" */
 import { byId, make, refill, setText, styled } from "./dom.js";
-import { keepsPicture } from "./names.js";
+import { causeOf, keepsPicture } from "./names.js";
 import { fillTable, MAX_ROWS } from "./tables.js";
 
 const NEWEST = 50;
@@ -23,7 +23,13 @@ export class AsRun {
       form.querySelectorAll("[type=datetime-local]")
     );
     const checkOrder = () =>
-      until.setCustomValidity(since.valueAsNumber > until.valueAsNumber ? "Until is before From." : "");
+      until.setCustomValidity(
+        since.valueAsNumber > until.valueAsNumber
+          ? "Until is before From."
+          : since.valueAsNumber === until.valueAsNumber
+            ? "Until is left out, so give a later second."
+            : "",
+      );
     form.oninput = checkOrder;
     form.onsubmit = (event) => {
       event.preventDefault();
@@ -65,7 +71,8 @@ export class AsRun {
       if (isWanted()) this.#show(page);
       return page;
     } catch (error) {
-      if (isWanted()) byId("as-run").replaceChildren(styled("warning", String(error)));
+      if (isWanted())
+        byId("as-run").replaceChildren(styled("warning", `The log cannot be read: ${causeOf(error)}.`));
       return null;
     }
   }
@@ -74,7 +81,7 @@ export class AsRun {
   #show({ cuts, missing, next }) {
     const notes = [
       missing.length > 0
-        ? `Without ${missing.join(", ")}, or some of its cuts: no router that has them all answers.`
+        ? `Without ${missing.join(", ")}, or some of its cuts: no router that answers is sure to have them all. After an order to start, search from the row that marks it.`
         : "",
       next && this.#search.size > 0 ? `These are the newest ${cuts.length}. The download has all.` : "",
     ];
@@ -91,7 +98,7 @@ export class AsRun {
         this.#desk.timeOf(cut),
         String(frame),
         output,
-        `${cameras.join(" + ")}${isKept ? " (unchanged)" : ""}${cut.off_air ? " (fell due off air)" : ""}`,
+        `${cameras.join(" + ")}${isKept ? " (unchanged)" : ""}${cut.off_air ? " (fell due off air)" : ""}${cut.superseded ? " (only at a hub that had been replaced)" : ""}`,
         heard.map((sound) => sound ?? "silence").join(" + "),
         operator ?? `(${notice?.replace("_", " ")})`,
       ];
@@ -118,7 +125,7 @@ export class AsRun {
       if (headers.has("as-run-missing")) say("warning", "Saved, but incomplete: see its last row.");
       else say("note", "Saved.");
     } catch (error) {
-      say("bad", `The download failed: ${error instanceof Error ? error.message : error}`);
+      say("bad", `The download failed: ${causeOf(error)}`);
     }
     button.disabled = false;
   }

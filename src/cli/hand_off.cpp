@@ -5,6 +5,7 @@
 #include "hand_off/courier.h"
 #include "hand_off/intake.h"
 #include "hand_off/sdp_file.h"
+#include "io/queued_log.h"
 #include "sidecar/process.h"
 
 namespace framelock {
@@ -64,11 +65,14 @@ class HandOffProcess {
     hand_off::SdpFile sdp(options_.sdp, listen_);
     const hand_off::Streams& streams = sdp.streams();
     hand_off::Courier courier(streams, order_of(options_, streams));
-    const hand_off::Intake intake(streams, options_.output, listen_,
-                                  std::bind_front(&hand_off::Courier::post, &courier));
-    while (!sdp.has_changed()) {
+    hand_off::Intake intake(streams, options_.output, listen_,
+                            std::bind_front(&hand_off::Courier::post, &courier));
+    while (sdp.has_same_formats()) {
+      intake.follow(streams);
+      courier.follow(streams);
       hand_off::Readings readings = courier.readings();
       readings.patched_frames = intake.patched_frames();
+      readings.missed_frames = intake.missed_frames();
       if (!rest(readings)) return false;
     }
     return true;
@@ -108,6 +112,9 @@ void run_hand_off(const HandOffOptions& options) {
   if (options.is_supervised) sidecar::join_supervisor();
   const auto listen = Address::parse_ip(options.listen);
   if (!listen) throw InputError(fmt::format("--listen: {} is not an IP address", options.listen));
+  hold_signals();  // Before the log's thread, which would otherwise take them.
+  std::optional<QueuedLog> log;
+  if (!options.is_supervised) log.emplace("framelock");
   HandOffProcess(options, *listen).run();
 }
 

@@ -21,6 +21,7 @@
 #include "rtp/ingest.h"
 #include "rtp/stills.h"
 #include "sidecar/supervisor.h"
+#include "tally/guard.h"
 #include "tally/sender.h"
 #include "venue/venue.h"
 
@@ -43,15 +44,16 @@ using OpenProcess = std::function<std::unique_ptr<NodeProcess>()>;
 Step run_venue(NodeShow& show, const Platform& /*platform*/, const OpenProcess& open) {
   const auto process = open();
   TallySender tally("venue_tally_packets_total");
+  LampGuard guard(tally);
   Venue venue(process->setup(show.records()));
-  venue.connect(tally);
+  venue.connect(guard);
   venue.add_reporter([&](Status& status) { tally.report(status); });
   proxy::Proxies proxies(process->service_setup(), venue, venue.shared_timebase());
   proxy::ContentMonitor content(process->service_setup(), venue);
   rtp::Ingest ingest(process->service_setup(), venue, venue.shared_timebase(),
                      std::bind_front(&proxy::Proxies::offer, &proxies), show.home().folder(), &content);
   Historian historian(venue, show.follows_crash(), show.home().folder());
-  sidecar::Supervisor supervisor(process->service_setup());
+  sidecar::Supervisor supervisor(process->service_setup(), venue.shared_timebase());
   const Step step = process->run(venue, &historian, {&ingest, &proxies, &content, &supervisor});
   venue.darken_tally();
   return step;
@@ -105,9 +107,11 @@ Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& ope
     const auto before = router->stills();
     // At a reload the old ones stay until all the new ones are ready.
     const auto take = [&](const Stills& so_far) {
-      if (before->are_to_come) router->set_stills({so_far.pictures, so_far.faults, true, next.digest});
+      if (before->are_to_come)
+        router->set_stills({so_far.pictures, so_far.faults, true, next.digest}, platform.now());
     };
-    router->set_stills(rtp::make_stills(next, *before, {[&] { return router->sources_on_air(); }, take}));
+    router->set_stills(rtp::make_stills(next, *before, {[&] { return router->sources_on_air(); }, take}),
+                       platform.now());
   };
   const TokenKeeper tokens(*router, router->tokens());
   PageKeeper pages(*router);
@@ -127,7 +131,7 @@ Step run_receiver(NodeShow& show, const Platform& /*platform*/, const OpenProces
     receiver.set_slates(rtp::make_slates(next, process->config().id));
   };
   Historian historian(receiver, show.follows_crash(), show.home().folder());
-  sidecar::Supervisor supervisor(process->service_setup());
+  sidecar::Supervisor supervisor(process->service_setup(), receiver.shared_timebase());
   return process->run(receiver, &historian, {&egress, &supervisor});
 }
 
@@ -160,6 +164,27 @@ Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open)
 
 using Run = Step (*)(NodeShow&, const Platform&, const OpenProcess&);
 
+/// A version may give a node the ports that it takes from another, which has yet to hear of it.
+Step run_when_ports_are_free(const NodeShow& show, bool is_restart, const std::function<Step()>& run) {
+  constexpr timespec kBetweenTries{.tv_nsec = 250'000'000};
+  constexpr int kTries = 40;
+  for (int tries = 1;; ++tries) {
+    try {
+      return run();
+    } catch (const std::system_error& error) {
+      const bool may_be_freed = error.code() == std::errc::address_in_use && show.version().number > 1;
+      if (!may_be_freed || tries == kTries) {
+        if (!is_restart && !(may_be_freed && show.follows_crash())) throw;
+        // Nobody is at hand, so whatever restarts the node must go on trying.
+        spdlog::critical("{}", error.what());
+        throw CLI::RuntimeError(1);
+      }
+      if (tries == 1) spdlog::warn("{}; waiting for it", error.what());
+    }
+    if (is_told_to_stop(kBetweenTries)) return Step::kNone;
+  }
+}
+
 void run_node(const NodeOptions& options, Role role, Run run) {
   const drill::Instruments instruments = drill::instruments_for(options.record_file, options.faults_file);
   std::optional<VersionBoard> board;
@@ -167,17 +192,12 @@ void run_node(const NodeOptions& options, Role role, Run run) {
   for (Step step = Step::kStartAfresh; step == Step::kStartAfresh;) {
     NodeShow show(options.show_file, options.name, role, board ? board->read_after(0) : std::nullopt);
     const auto open = [&] {
-      try {
-        return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr);
-      } catch (const std::system_error& error) {
-        if (step != Step::kRestart) throw;
-        // Another node may have yet to give up the ports, so this needs a restart and not a person.
-        spdlog::critical("{}", error.what());
-        throw CLI::RuntimeError(1);
-      }
+      return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr);
     };
     do {
-      step = run(show, instruments.faults ? *instruments.faults : real_platform(), open);
+      step = run_when_ports_are_free(show, step == Step::kRestart, [&] {
+        return run(show, instruments.faults ? *instruments.faults : real_platform(), open);
+      });
     } while (step == Step::kRestart);
     show.note_stopped();
   }
@@ -203,6 +223,10 @@ void add_node(CLI::App& app, Role role, const std::string& purpose, Run run) {
 }  // namespace
 
 void add_nodes(CLI::App& app) {
+  app.add_subcommand("guard-lamps", "A gateway starts this for itself")->group("")->callback([] {
+    TallySender sender("");
+    guard_lamps(sender);
+  });
   add_node(app, Role::kVenue, "Run a venue's gateway, which sends its cameras", run_venue);
   add_node(app, Role::kRouter, "Run a router, which holds schedules and makes outputs", run_router);
   add_node(app, Role::kReceiver, "Run a receiver, which hands outputs on to playout", run_receiver);

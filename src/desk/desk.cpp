@@ -70,6 +70,7 @@ struct Desk::Parts {
   AsRunFetches as_run;
   ProxyClient proxies;
   std::uint64_t bad_messages = 0;
+  std::map<Id, std::uint64_t> last_versions;  ///< Of the show, by node.
 };
 
 Desk::Desk(NodeSetup setup) : Node(std::move(setup)), parts_(std::make_unique<Parts>(*this)) {}
@@ -106,12 +107,12 @@ void Desk::gather_status(MonoTime now, std::function<void(const std::shared_ptr<
 }
 
 void Desk::fetch_as_run(MonoTime now, const AsRunRequest& request, std::function<void(AsRunResult)> done) {
-  parts_->as_run.fetch(now, request, std::move(done));
+  parts_->as_run.fetch(now, request, parts_->witness.milestones(), std::move(done));
 }
 
-void Desk::order_start(MonoTime now, Id production) {
+void Desk::order_start(MonoTime now, Id production, Id survivor) {
   parts_->views.watch(now, production);
-  parts_->orders.give(now, production);
+  parts_->orders.give(now, production, survivor);
 }
 
 void Desk::on_show(MonoTime now) {
@@ -120,7 +121,7 @@ void Desk::on_show(MonoTime now) {
   }
   parts_->views.on_show(now);
   parts_->tokens.on_show();
-  parts_->as_run.witness().on_show();
+  parts_->as_run.witness().on_show(now);
 }
 
 void Desk::on_message(MonoTime now, const Message& message) {
@@ -143,9 +144,26 @@ void Desk::on_status(MonoTime now, Status& status) {
   const auto add_seats = [&](const Production& schedule) {
     for (const Id router : schedule.routers)
       status.add("seat", {{"production", schedule.name}, {"router", show().name_of(router)}}, 1);
+    for (const Id router : schedule.wanted)
+      status.add("seat_wanted", {{"production", schedule.name}, {"router", show().name_of(router)}}, 1);
   };
   for (const auto& [id, production] : show().productions) add_seats(production);
   add_seats(catalogue_of(show()));
+  // A node that is silent cannot say these of itself.
+  for (const auto& [id, node] : show().nodes) {
+    std::uint64_t& version = parts_->last_versions[id];
+    if (const LinkHealth& health = link(now, id); health.up) version = health.versions.in_use;
+    if (version > 0) status.add("peer_show_version", {{"peer", node.name}}, static_cast<double>(version));
+  }
+  for (const auto& [id, output] : show().outputs) {
+    const auto declare = [&](const auto& sidecars, const char* kind) {
+      for (const auto& each : sidecars)
+        status.add("sidecar_wanted",
+                   {{"sidecar", each.name}, {"kind", kind}, {"peer", show().name_of(each.receiver)}}, 1);
+    };
+    declare(output.hand_offs, "hand_off");
+    declare(output.recorders, "record");
+  }
   const auto views = shared_views().get();
   for (const auto& [id, watched] : *views) {
     status.add("view_live", {{"production", show().name_of(id)}}, watched.live ? 1 : 0);

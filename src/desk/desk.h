@@ -40,6 +40,7 @@ struct Press {
   std::optional<ShowTime> pressed_time;  ///< Within `pressed_frame`, if the client says when.
   bool may_be_misread = false;           ///< As in Command.
   bool only_own = false;                 ///< Likewise.
+  bool only_asks = false;                ///< It may get the answer to an earlier try, but must not be obeyed.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.
@@ -91,7 +92,7 @@ class Desk final : public Node {
   void fetch_as_run(MonoTime now, const AsRunRequest& request, std::function<void(AsRunResult)> done);
 
   /// Tells routers that raise `start_needs_order` to start from the one disk that still holds a schedule.
-  void order_start(MonoTime now, Id production);
+  void order_start(MonoTime now, Id production, Id survivor = {});
 
  private:
   void on_show(MonoTime now) override;

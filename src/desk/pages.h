@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "access/pages.h"
 #include "node/node.h"
@@ -47,6 +48,7 @@ class DeskPages {
     std::optional<std::uint64_t> judges_digest;  ///< In the reading.
     std::uint64_t number = 0;
     std::map<Id, PageBook> answers;
+    std::set<Id> new_disks;  ///< Of those that have answered.
     MonoTime began;
     MonoTime next_ask;
   };

@@ -88,7 +88,7 @@ void PatchBay::restore(const std::string& record) {
   if (!is_provisional(*file_)) save();
 }
 
-void PatchBay::follow(std::string_view twins_record, ShowTime now) {
+bool PatchBay::follow(std::string_view twins_record, ShowTime now) {
   Record told(twins_record);
   PatchBay own = *this;
   PatchBay next = own;
@@ -102,11 +102,13 @@ void PatchBay::follow(std::string_view twins_record, ShowTime now) {
   }
   if (!keys.empty()) next.settle();
   // A connection that gave way here is offered for as long as the twin has it, and mostly gives way again.
-  if ((!keys.empty() || next.called_off_ != called_off_) && next.record() != record()) {
+  const bool is_news = (!keys.empty() || next.called_off_ != called_off_) && next.record() != record();
+  if (is_news) {
     *this = std::move(next);
     save();
   }
   if (!told.damage().empty()) throw Refusal(told.damage());
+  return is_news;
 }
 
 std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
@@ -124,8 +126,13 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
     if (is_scheduled(stream.key) && is_void(staged_[stream.key]))
       staged_.erase(keys.emplace_back(stream.key));
     for (const Part part : {Part::kReplaced, Part::kActive}) {
-      const auto made = record.find(stream, part);
-      if (!made || is_void(*made) || !outranks(stream, *made, active(stream))) continue;
+      auto made = record.find(stream, part);
+      if (!made || is_void(*made)) continue;
+      if (Connection* const own = lookup(active_, stream.key); own != nullptr && part == Part::kActive) {
+        if (own->complete_from(*made)) keys.push_back(stream.key);
+        made->complete_from(*own);
+      }
+      if (!outranks(stream, *made, active(stream))) continue;
       if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);
       set_active(keys.emplace_back(stream.key), *made);
     }

@@ -63,12 +63,8 @@ Router::Router(NodeSetup setup, schedule::Store& store)
   shared_.publish({shared_show()});
 }
 
-void Router::set_stills(Stills stills) {
-  const auto last = shared_.stills.get();
-  stills.earlier =
-      last->file == stills.file
-          ? last->earlier
-          : std::make_shared<const Stills>(Stills{.pictures = last->pictures, .file = last->file});
+void Router::set_stills(Stills stills, MonoTime now) {
+  stills.follow(*shared_.stills.get(), now);
   shared_.stills.publish(std::move(stills));
 }
 
@@ -145,7 +141,10 @@ MonoTime Router::on_poll(MonoTime now) {
 
 void Router::take_reports(MonoTime now) {
   monitor_.collect(now);
-  for (const NatBinding& binding : shared_.bindings.take()) bindings_.hear(binding);
+  for (const NatBinding& binding : shared_.bindings.take()) {
+    const SocketPair& sockets = binding.keepalive.sockets;
+    bindings_.hear(binding, link(now, sockets.receiver).paths.at(sockets.path).address);
+  }
   const std::vector<SendOutcome> outcomes = shared_.aired.take();
   for (const SendOutcome& aired : outcomes) {
     log_.add(now, aired);

@@ -142,7 +142,8 @@ Changes changes_in(const ScheduleState& state, const Command& command) {
 
 const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed) {
   const Remembered* same = lookup(state.answers, key);
-  if (same != nullptr && is_recent(state, *same, pressed)) return same;
+  // The same date is the same press, even if a new rate has since given that frame another time.
+  if (same != nullptr && (key.dated != 0 || is_recent(state, *same, pressed))) return same;
   // Two dates are two presses. If either try has none, nothing tells them apart.
   for (auto found = state.answers.lower_bound({key.id, key.fingerprint});
        found != state.answers.end() && found->first.id == key.id &&
@@ -177,12 +178,13 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
   if (is_time_to_tidy(state, tick)) tidy(state, tick);
   state.changed = tick;
   change_seats(state.seats, tick, schedule::reach_of(state.rate, state.lead), batch.seats);
+  if (batch.leaders) learn_leaders(state, tick, *batch.leaders);
   if (batch.adopt || batch.follows_another_log) {
     number_rows(state, tick);
-    if (batch.adopt) apply(state, tick, *batch.adopt);
+    if (batch.adopt) call_off_rest(state, tick, apply(state, tick, *batch.adopt));
     note_outputs(state, tick, batch.follows_another_log);
   }
-  if (batch.review) apply(state, tick, *batch.review);
+  if (batch.review) call_off_rest(state, tick, apply(state, tick, *batch.review));
   for (const catalogue::Entry& entry : batch.catalogue) catalogue::apply(state.catalogue, tick, entry);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;

@@ -55,8 +55,13 @@ struct Switch {
   // Of a booking that its client dated: `client_of`, and Order::pressed.
   std::uint64_t client = 0;
   ShowTime pressed;
+  ShowTime meant_for;  ///< After a change of rate, the time of the frame that its answer named.
   Sources under;  ///< For each level, or empty for none: the sound that a fallback holds under its shuffle.
+  /// How many other bookings have since been given its `id`, by a sender that started its numbers again.
+  std::uint32_t namesakes = 0;
+  Id left_to{};  ///< An output that got it as a follower, and has kept it as a booking of its own.
 
+  TakeName name_at(FrameNumber frame) const { return {frame, id.sender, id.sequence, namesakes, left_to}; }
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.
   Sources on_its_levels(Sources sources) const {
@@ -109,6 +114,7 @@ struct OutputState {
   FrameNumber swept = 0;
   /// The output that it follows, or zero. An older release's Adopt did not say, and then a command does.
   std::optional<Id> leader;
+  std::uint32_t removals = 0;  ///< As in Adopt.
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }

@@ -36,6 +36,7 @@ Draft read_draft(std::string_view text, const std::filesystem::path& origin, Hos
   read_stills(draft, file["stills"]);
   read_productions(draft, file);
   read_catalogue(draft, file);
+  choose_timekeepers(draft, file["hub"]);
   number_destinations(draft.show, pins);
   read_apis(draft, file);
   read_nmos(draft, file);
@@ -43,6 +44,7 @@ Draft read_draft(std::string_view text, const std::filesystem::path& origin, Hos
   read_dscp(draft.show, file["network"]);
   read_hand_offs(draft);
   read_recorders(draft);
+  keep_surround(draft.show, pins);
   check_sent_streams(draft);
   file.reject_unknown_keys();
   draft.show.digest = digest_of(draft.show);

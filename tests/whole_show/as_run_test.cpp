@@ -1,5 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include <list>
+
 #include "as_run/log.h"
 #include "as_run_rig.h"
 #include "desk/api/as_run_text.h"
@@ -109,8 +111,11 @@ TEST(AsRunLog, WhatReleaseOneStoredIsKeptAndCopiedUntilTheShowSetsALife) {
   disk_of(studio, "a/r1").mark_inherited(day_of(inherited.time));
   studio.world.run_for(10s);
   Disk& copy = disk_of(studio, "a/r2");
+  // The router is not told of these deletions, so it would copy the days again.
+  copy.holds_up_log = true;
+  std::list<AsRunLog> logs;  // Each must outlast what it posts to the node.
   const auto expire = [&] {
-    AsRunLog log(studio.desk(), copy, copy);
+    AsRunLog& log = logs.emplace_back(studio.desk(), copy, copy);
     log.on_show();
     for (const Duration uptime : {0h, 1h}) log.poll(MonoTime(uptime));
   };
@@ -240,6 +245,31 @@ TEST(AsRunLog, KnownBugACutThatAirsWhileAllDisksHangOutlastsAPowerCut) {
   const std::vector<AsRun> log = fetch(studio, {}).cuts;
   ASSERT_EQ(log.at(log.size() - 1).cause, AsRun::Cause::kRestart);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log.front().operator_name, "anna"), "anna");
+}
+
+/// journal/bug-log-what-is-left.md explains this and the next.
+TEST(AsRunLog, KnownBugABookingThatAirsWhileAllDisksHangIsGivenAsAired) {
+  Studio studio;
+  const FrameNumber frame = studio.leaving_in(2s);
+  studio.press(Take{to(2), frame, frame, true});
+  for (const std::string& router : kRouters)
+    disk_of(studio, router).holds_up_schedules = disk_of(studio, router).holds_up_log = true;
+  ASSERT_EQ(studio.shown(frame), "v1/cam2");
+  restart(studio, kRouters, studio.show);
+  const AsRun booking = fetch(studio, {{.operators = {"anna"}}}).cuts.at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(booking.is_off_air), "is_off_air");
+}
+
+TEST(AsRunLog, KnownBugAnyNumberOfRowsWaitForAFullDisk) {
+  Studio studio;
+  Disk disk(studio.world, 1);
+  WaitingRows waiting(studio.desk(), disk, disk);
+  AsRun row = cut_at(studio.world.now());
+  for (; row.number <= 50'000; row.time += 20ms) {
+    ++row.number;
+    waiting.add(row);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting.rows().rows().size(), row.number), "50000");
 }
 
 TEST(AsRunLog, AnOutputThatBeginsAfreshIsLogged) {
