@@ -135,7 +135,8 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow(member_.take_state_before_adoption());
 
-  update_cut_list(commands_.settle(now));
+  const bool has_new_trials = fallbacks_.settle();
+  update_cut_list(commands_.settle(now) || has_new_trials);
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
@@ -297,6 +298,7 @@ void ProductionMember::update_cut_list(bool standby_changed) {
     }
   }
   commands_.add_standby(outputs);
+  fallbacks_.add_standby(outputs);
   cut_list_.outputs = std::make_shared<const std::map<Id, OutputCuts>>(std::move(outputs));
 }
 
