@@ -117,6 +117,26 @@ void check_delay(Rate rate, const Production& was, const Production& production,
   }
 }
 
+/// Stamps of playout follow a delay or window as it glides, and coded sound cannot be stretched to fit.
+void check_coded_sound(const Show& running, const Show& next, const Output& was, const Output& output) {
+  const Production& production = next.productions.at(output.production);
+  const bool delay_glides = production.final_delay() != production.delay &&
+                            production.final_delay() != running.productions.at(was.production).final_delay();
+  for (const Delivery& delivery : output.deliveries) {
+    const Delivery* before = was.delivery_to(delivery.receiver);
+    if (!delay_glides && (before == nullptr || !delivery.is_window_set || before->window == delivery.window))
+      continue;
+    for (const RtpOutput& rtp : delivery.rtp) {
+      const auto* format = std::get_if<SoundFormat>(&rtp.format);
+      require(
+          format == nullptr || format->is_pcm() || rtp.stamp != Stamping::kPlayout,
+          fmt::format(R"({} would be silent while the {} changed, since it is AM824 with stamp = "playout"; )"
+                      "do that off air",
+                      rtp.name, delay_glides ? "delay" : "window"));
+    }
+  }
+}
+
 /// Replicas change a level's sound on a frame, but a receiver changes its addresses when it gets the version.
 void check_sound_levels(const Output& was, const Output& output) {
   const auto is_level = [&](const RtpOutput& rtp) { return std::holds_alternative<SoundFormat>(rtp.format); };
@@ -183,6 +203,14 @@ void check_gateways(const Show& running, const Show& next, const Site& was, cons
   if (venue.is_cascade) {
     check_handover(running, next, before, after, "the cascade of " + venue.name,
                    "add one receiver at a time");
+    // A receiver that is new to the output lacks the frames under way. A hub that is left may be dead.
+    const Output& output = running.outputs.at(venue.cameras.front());
+    require(output.replicas != next.outputs.at(output.id).replicas ||
+                std::ranges::any_of(after, [&](Id id) { return output.delivery_to(id) != nullptr; }),
+            fmt::format(
+                "the cascade of {} would lose frames, since none of its new receivers has it yet; deliver it "
+                "to the old hub and the new in one file, and leave the old one out of the next",
+                venue.name));
   } else {
     check_handover(running, next, before, after, "the cameras of " + venue.name,
                    "keep one [[venue.gateway]] as it is in each reload");
@@ -281,6 +309,7 @@ void check_reload(const Show& running, const Show& next, const NodeConfig* self,
     if (was == nullptr) continue;
     check_output(*was, output);
     check_windows(running, next, *was, output);
+    check_coded_sound(running, next, *was, output);
     check_receivers(running, next, *was, output);
   }
   for (const auto& [id, site] : next.sites) {

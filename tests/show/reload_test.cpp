@@ -155,6 +155,22 @@ TEST(Reload, ADelayChangesOnlyFromAFrameToCome) {
   EXPECT_THAT(verdict(small_show(), change_at(kNow - 1, 300)), HasSubstr("only from a frame to come"));
 }
 
+TEST(Reload, NoGlideSilencesCodedSound) {
+  const auto text = [](const std::string& format, const std::string& stamp, const std::string& more) {
+    return small_show() +
+           fmt::format(
+               R"(output = {{ name = "out1", sound = {{ format = "{}/48000/2", rtp = {{ to = "239.3.0.1:5004", stamp = "{}" }} }} }})",
+               format, stamp) +
+           "\n" + more;
+  };
+  for (const std::string glide : {"delay_change = { frame = 1000100, delay_ms = 300 }", "window_ms = 30"}) {
+    EXPECT_THAT(verdict(text("AM824", "playout", ""), text("AM824", "playout", glide)),
+                HasSubstr("would be silent"));
+    EXPECT_EQ(verdict(text("AM824", "capture", ""), text("AM824", "capture", glide)), kAccepted);
+    EXPECT_EQ(verdict(text("L24", "playout", ""), text("L24", "playout", glide)), kAccepted);
+  }
+}
+
 TEST(Reload, ADelayChangeMayBeWithdrawnBeforeItStartsAndFoldedInOnceItEnds) {
   EXPECT_EQ(verdict(change_at(kNow + 100, 300), small_show()), kAccepted);
   EXPECT_EQ(verdict(change_at(kNow - 1000, 300), small_show() + "delay_ms = 300"), kAccepted);

@@ -214,8 +214,9 @@ TEST(Fallback, GoesBackUpTheListToOneThatHasReturned) {
 }
 
 TEST(Fallback, GoesBackToOneThatWasTriedInVainAsSoonAsItsFramesAreInTime) {
-  Guarded studio(R"("v1/cam3", "v1/cam4")",
-                 off(4, 5) + R"({ at_s = 1, for_s = 5, do = "delay", site = "v1", extra_ms = 300, one_way = true })");
+  Guarded studio(
+      R"("v1/cam3", "v1/cam4")",
+      off(4, 5) + R"({ at_s = 1, for_s = 5, do = "delay", site = "v1", extra_ms = 300, one_way = true })");
   studio.world.run_for(6s);
   ASSERT_EQ(studio.on_air(), "a repeat");
   studio.world.run_for(1500ms);

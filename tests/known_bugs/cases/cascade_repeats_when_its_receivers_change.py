@@ -1,10 +1,10 @@
 """promises.md: an allowed change costs other outputs no frame. A file delivers an upstream output to another hub, whose receiver is running. The production
-downstream, which the file does not touch, repeats frames. --control only adds that hub."""
+downstream, which the file does not touch, repeats frames. A refusal is right, if its advice costs none. --control only adds that hub."""
 import time
 
 from connect_rig import Stalls, applied
 from connectors_rig import CONTROL, text_of
-from feeds_rig import Show
+from feeds_rig import Show, apply
 from rig import RAW, Camera, Monitor, camera_keys, expect, finish, output_keys
 from twins_rig import HUB, ROUTERS, hub_keys, place, venue_keys
 
@@ -22,7 +22,12 @@ with Show(text("h")) as show, Camera(), Monitor() as monitor:
     monitor.wait_on_air(15)
     stalls, repeats = Stalls(), []
     for hubs in (["h", "g"] if CONTROL else ["g"], ["h"]) * 2:
-        applied(show, text(*hubs))
+        status, said = apply(show, text(*hubs))
+        if status and "deliver it to the old hub and the new" in said:
+            applied(show, text("h", "g"))
+            time.sleep(1)
+        if status:
+            applied(show, text(*hubs))
         time.sleep(4)
         repeats.append(monitor.seen().repeats)
     expect("no repeats", f"{repeats} at four applies; the worst stall was {stalls.worst()} ms", sum(map(bool, repeats)) < 3)
