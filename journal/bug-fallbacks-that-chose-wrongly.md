@@ -23,5 +23,14 @@ The test of the media fixes found the first.
 
 **Cost.** Two fallbacks that both seem well and send nothing may take one more turn.
 
-**Left.** If every fallback has been tried in vain, one that recovers off air still waits out its 10 s. Only a cut shows that it has recovered,
-so `FallbackWatch.KnownBug*` can pass only if dead cameras take turns, which `FallbackWatch.TriesAHollowFallbackAgain*` forbids in the same scene.
+## One that recovered off air
+
+**Found by** the test of the media fixes. If every fallback had been tried in vain, one that recovered still waited out its 10 s.
+
+**Wrong guess.** That only a cut shows a recovery. A router already puts frames together off air, for a cold take.
+
+**Fix.** While an output has nowhere to go, its replicas do that for each fallback that was tried in vain. One is used again once a frame of it is whole in time.
+
+**Test.** `Fallback.GoesBackToOneThatWasTriedInVain*`. The unit test that was expected to fail asked for a second try with no sign of recovery, and now gives the sign.
+
+**Cost.** A frozen output's replicas gather up to four more cameras.

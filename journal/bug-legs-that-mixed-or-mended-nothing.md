@@ -17,3 +17,5 @@
 
 **Cost.** Each packet on two legs is hashed, and each such input takes 350 KB more. If one named leg stops just as the other is first heard, the frames of 50 ms wait.
 `TwoLegs.NamedSendersNeedNeverBeHeardTogether` asked for those at once, which no gateway can tell from the first picture of another channel. It still asks for every frame.
+
+**The same mistake elsewhere.** A free camera moved by two frames when its early leg failed, as [a free sound](bug-false-change-of-rate.md#the-early-leg-of-a-free-sound) did. It has the same fix, and `TwoLeggedCamera.*` shows it.

@@ -11,3 +11,18 @@
 **Not built.** Upstream could pass its first level on under the new level's name until that begins. A level that names the new one would then air another sound than its log says.
 
 **Cost.** Such a file takes effect downstream about 4 s later. Its case waited a fixed 3 s, and now waits for the printed frame.
+
+## A cascade that changed its receivers
+
+**Found by** the clients' test. A file delivered an upstream output to another hub instead, and the production downstream had four repeats.
+
+**Cause.** The old receiver stops as it gets the version, and the new one lacks the frames that are under way. The check asked only that the new one was running.
+
+**Fix.** `apply` refuses it, and says to deliver to both hubs first. That costs no frame. A move of the replicas is still let through, since the old hub may be dead.
+
+**Test.** `cascade_repeats_when_its_receivers_change`, which follows that advice.
+
+## Left: a removed level stops early
+
+`removed_level_stops_before_its_frame` loses its last 21 frames. Replicas, receivers and their senders all drop a flow as they get the version, and each looks it up in the newest file.
+All three would have to keep it, by the older file, until the replicas say that it has ended. That was read through, and not built.

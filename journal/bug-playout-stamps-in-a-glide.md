@@ -12,4 +12,6 @@ That needs nothing of other frames, so twins make the same bytes.
 
 **Test.** `PlayoutStamps.LeaveNoHoleOrClick*` and `PlayoutStamps.AreTheSame*`. Nobody has listened to it. Some pitches will waver, as the two copies meet out of phase.
 
-**Left.** Coded sound cannot be stretched. AM824 is silent for the glide.
+**Coded sound** cannot be stretched, and AM824 was silent for the glide. `apply` now refuses a new delay or `window_ms` for such a stream: `Reload.NoGlideSilencesCodedSound`. The cost is that the change must be made off air.
+
+**Left.** A window that the file does not set follows the replicas. To refuse that could keep a production on a dead hub.
