@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kLinksPatience = 5s;
 constexpr Duration kCutOffAfter = 2s;
 constexpr Duration kLeastGap = 900ms;
-/// Routers that were removed together still hear each other.
+/// Routers that were removed together still hear each other. One that has lost another peer asks sooner.
 constexpr Duration kAskIfRemovedEvery = 5s;
 constexpr std::uint64_t kWantsNoVersion = std::numeric_limits<std::uint64_t>::max();
 
@@ -30,15 +30,20 @@ void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
   const std::uint64_t version = show_.version().number;
   if (const std::uint64_t by = removed_by_.exchange(0); version != 0 && by > version) show_.leave(by);
   if (!began_) began_ = asked_at_ = now;
-  if (*hears_router_) heard_at_ = now;
-  node_.post([&node = node_, hears = hears_router_](MonoTime then) {
-    *hears = std::ranges::any_of(node.show().nodes, [&](const auto& peer) {
-      return peer.second.role == Role::kRouter && node.link(then, peer.first).up;
-    });
+  if (links_->hears_router) heard_at_ = now;
+  most_peers_ = std::max(most_peers_, links_->peers.load());
+  node_.post([&node = node_, links = links_](MonoTime then) {
+    std::multiset<Role> heard;
+    for (const auto& [id, peer] : node.show().nodes) {
+      if (node.link(then, id).up) heard.insert(peer.role);
+    }
+    links->hears_router = heard.contains(Role::kRouter);
+    links->peers = static_cast<int>(heard.size() - heard.count(Role::kRouter));
   });
   if (is_asking_ || show_.other_show() || now < asked_at_ + kLeastGap) return;
   const bool is_lost = version == 0 ? now > *began_ + kLinksPatience : now > heard_at_ + kCutOffAfter;
-  if (!is_lost && (show_.self().role != Role::kRouter || now < asked_at_ + kAskIfRemovedEvery)) return;
+  const bool may_be_removed = links_->peers < most_peers_ || now >= asked_at_ + kAskIfRemovedEvery;
+  if (!is_lost && (show_.self().role != Role::kRouter || !may_be_removed)) return;
   asked_at_ = now;
   ask(is_lost ? version : kWantsNoVersion, identity);
 }

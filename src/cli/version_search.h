@@ -20,12 +20,19 @@ class VersionSearch {
   void poll(MonoTime now, const ShowIdentity& identity);
 
  private:
+  /// As the node's control thread last saw them.
+  struct Links {
+    std::atomic<bool> hears_router = true;
+    std::atomic<int> peers = 0;  ///< But for routers.
+  };
+
   std::vector<Address> next_addresses();
   void ask(std::uint64_t known, const ShowIdentity& identity);
 
   NodeShow& show_;
   Node& node_;
-  std::shared_ptr<std::atomic<bool>> hears_router_ = std::make_shared<std::atomic<bool>>(true);
+  std::shared_ptr<Links> links_ = std::make_shared<Links>();
+  int most_peers_ = 0;
   MonoTime heard_at_;
   std::optional<MonoTime> began_;
   MonoTime asked_at_;

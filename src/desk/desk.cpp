@@ -8,6 +8,7 @@
 #include "desk/start_orders.h"
 #include "desk/status_round.h"
 #include "desk/views.h"
+#include "node/seatings.h"
 
 namespace framelock {
 
@@ -112,7 +113,7 @@ void Desk::fetch_as_run(MonoTime now, const AsRunRequest& request, std::function
 
 void Desk::order_start(MonoTime now, Id production, Id survivor) {
   parts_->views.watch(now, production);
-  parts_->orders.give(now, production, survivor);
+  parts_->orders.give(now, production, survivor, parts_->views.known_at(production));
 }
 
 void Desk::on_show(MonoTime now) {
@@ -142,8 +143,13 @@ void Desk::on_status(MonoTime now, Status& status) {
   parts_->proxies.report(status);
   status.add("malformed_messages_total", {{"part", "desk"}}, static_cast<double>(parts_->bad_messages));
   const auto add_seats = [&](const Production& schedule) {
-    for (const Id router : schedule.routers)
-      status.add("seat", {{"production", schedule.name}, {"router", show().name_of(router)}}, 1);
+    // The show puts a wanted router in the place of one that has been removed, before it has the seat.
+    const Routers seated = seatings().of(schedule.id).routers;
+    for (const Id router : is_among(seated, Id{}) ? schedule.routers : seated) {
+      const std::string name =
+          (show().nodes.contains(router) ? "" : "removed router ") + show().name_of(router);
+      status.add("seat", {{"production", schedule.name}, {"router", name}}, 1);
+    }
     for (const Id router : schedule.wanted)
       status.add("seat_wanted", {{"production", schedule.name}, {"router", show().name_of(router)}}, 1);
   };

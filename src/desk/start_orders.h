@@ -12,7 +12,11 @@ class StartOrders {
 
   explicit StartOrders(Node& node) : node_(node) {}
 
-  void give(MonoTime now, Id production, Id survivor) { orders_[production] = {now, now, survivor}; }
+  /// Routers that are cut off from a running production would obey. So it waits for the view, until
+  /// `known_at`.
+  void give(MonoTime now, Id production, Id survivor, MonoTime known_at) {
+    orders_[production] = {known_at, now, survivor};
+  }
 
   MonoTime poll(MonoTime now, const Latest<Views>& shared) {
     if (orders_.empty()) return kNever;
@@ -25,7 +29,8 @@ class StartOrders {
               watched->live);  // A view is live a while after its routers.
     });
     for (auto& [production, order] : orders_) {
-      if (now < order.due) continue;
+      const Watched* watched = lookup(*views, production);
+      if (now < order.due || (watched != nullptr && watched->live)) continue;
       order.due = now + kEvery;
       for (const Id router : possible_routers(node_.show().productions.at(production)))
         node_.send(now, router, Topic::kWatch, ViewRequest{production, StartOrder{order.survivor}});

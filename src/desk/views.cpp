@@ -33,6 +33,11 @@ void DeskViews::watch(MonoTime now, Id production) {
   changed_ |= views_.try_emplace(production).second;
 }
 
+MonoTime DeskViews::known_at(Id production) const {
+  const Following* following = lookup(following_, production);
+  return following != nullptr ? following->since + kLiveFor : kNever;
+}
+
 void DeskViews::watch_all(MonoTime now, std::function<void(const Views&)> done) {
   for (const auto& production : node_.show().productions) watch(now, production.first);
   waiting_.push_back(std::move(done));

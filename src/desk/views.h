@@ -13,6 +13,8 @@ class DeskViews {
 
   void on_show(MonoTime now);
   void watch(MonoTime now, Id production);
+  /// From then on, the view of one that is being watched is live if the production runs.
+  MonoTime known_at(Id production) const;
   void watch_all(MonoTime now, std::function<void(const Views&)> done);
   void on_pulse(MonoTime now, Id production, Heartbeat heartbeat);
   MonoTime poll(MonoTime now);

@@ -114,6 +114,11 @@ NodeShow::Step NodeShow::meet(Records& store) {
     return Step::kNone;
   }
   if (!can_read(*stored)) return Step::kNone;
+  if (!read_show(*stored, {file_.path()})->nodes.contains(home_.node())) {
+    store.put(std::string(kVersionRecord), std::nullopt, {});  // It may have been added since.
+    save(store, version_);
+    return Step::kNone;
+  }
   return take(*std::move(stored)) == Step::kRestart ? Step::kRestart : Step::kNone;
 }
 

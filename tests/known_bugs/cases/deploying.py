@@ -37,7 +37,7 @@ def two_engineers():
         show.engineers = second
         show.write(stale)
         status, said = show.run("apply", "show.toml")
-        expect("a file that would undo an edit is refused", said, status == 1 and "undoes" in said)
+        expect("a file that would undo an edit is refused", said, status == 1 and "undoes" in said and "as tester" in said)
         expect("`show` prints the file in force", "", open(os.path.join(first, "show.toml")).read().strip() in show.must("show"))
         show.cut("p/out0", "v/cam3")
         show.airs("v/cam3")
