@@ -11,3 +11,5 @@
 **Test.** `recovery backup_from_before_a_move_*`. Two of the three failed before.
 
 **Cost.** A dead hub's store that is copied to a new disk passes for a backup, and may bring back a booking that was cancelled since. Nothing can tell the two apart.
+
+**A bug of this mend,** found by the test of the fixes. The mark was cleared only in memory, so a later forced move started from an old backup. It is now saved at once: `forced_move_starts_from_an_old_backup`.

@@ -10,4 +10,6 @@
 
 **Test.** `no_forced_move_to_routers_that_are_new`, and `recovery dead_hub_and_routers_that_are_new`.
 
-**Cost.** Such an order is in force before any router has agreed. If the new ones are not running, it must be given again.
+**Cost.** Such an order is in force before the new routers have read it.
+
+**A bug of this mend,** found by the test of the fixes. A desk that was cut off took the version with no router at all, and later replaced the healthy hub's. It now waits until two have answered, calling the new ones as `join` does: `failed_order_later_wipes_applied_versions`.

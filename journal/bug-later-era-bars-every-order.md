@@ -11,3 +11,5 @@
 **Test.** `restarted_hub_cannot_take_its_production_back`, `backup_of_a_production_added_again_never_starts`.
 
 **Cost.** Nothing that was measured.
+
+**A bug of this mend,** found by the test of the fixes. After a recovery from a folder with no note, nodes ignored the running seats too. Only seats from before the catalogue's order are dropped now: `recovery_without_the_note_breaks_the_next_move`. After a further order for the catalogue they would be ignored again, until the production is next ordered.

@@ -11,3 +11,5 @@
 **Test.** `move_leaves_the_timekeepers_behind`, `catalogue_stays_in_the_hub_that_was_left`.
 
 **Cost.** A show with idle routers early in its file gets other timekeepers at the upgrade.
+
+**A bug of this mend,** found by the test of the fixes. A move to routers that were not up made them all five timekeepers. Only three now follow the productions: `waiting_move_takes_every_timekeeper`.

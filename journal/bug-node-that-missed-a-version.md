@@ -11,3 +11,5 @@
 **Test.** `node_that_was_off_during_a_move_never_returns`, `removed_receiver_goes_on_sending`, and `deploying` with `ports_move_*`, `hub_moves_*` and `removed_nodes_stop`.
 
 **Cost.** Each router sends each other one a packet every 5 s, since routers that were removed together still hear each other. A node that knows no address that is still in use needs the new file, or `join`.
+
+**A bug of this mend,** found by the test of the fixes. A router that was started ahead of the file that adds it again was told to stop. It now waits: `returning_router_stops_before_its_file_is_applied`.

@@ -11,3 +11,5 @@
 **Test.** `restored_hub_uses_a_version_number_twice`, `apply_reaches_no_venue_after_a_hub_takes_back`.
 
 **Cost.** A node that is off during the order may need another, which `apply` then says.
+
+**A bug of this mend,** found by the test of the fixes. Any order at the old hub took the catalogue back, and undid another production's move. Only one for a superseded production does now: `start_of_one_production_undoes_anothers_move`.

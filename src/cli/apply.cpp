@@ -357,8 +357,7 @@ void apply(const ApplyOptions& options, DeskClient desk) {
 /// run.
 bool is_taking_back(const DeskClient& desk, const std::string& production) try {
   const auto waits = [&](const json& alarm) {
-    return alarm["subject"] == production &&
-           (alarm["kind"] == "schedule_superseded" || alarm["kind"] == "start_needs_order");
+    return alarm["subject"] == production && alarm["kind"] == "schedule_superseded";
   };
   const json status = json::parse(desk.get("/v1/status?metric=none").body);
   if (std::ranges::none_of(status["alarms"], waits) || !has_show_key(load_show(desk.show_file())->secrets))

@@ -5,6 +5,8 @@
 #include "cli/fetch_version.h"
 #include "node/versions.h"
 #include "show/address_kind.h"
+#include "show/setting.h"
+#include "show/version_mark.h"
 
 namespace framelock {
 namespace {
@@ -24,11 +26,22 @@ bool may_reach(const NodeConfig& self, const NodeConfig& router, std::size_t pat
                                    address.ip_string() == router.paths.back().address.ip_string());
 }
 
+/// Its copy was edited from the version that lacks it, and adds it again.
+bool is_about_to_return(const NodeShow& show, std::uint64_t lacking) try {
+  const OwnFile& copy = show.own_file();
+  return copy.show() && copy.show()->nodes.contains(show.self().id) &&
+         marked_version(read_text_file(copy.path()), show.version().show) >= lacking;
+} catch (const InputError&) {
+  return false;
+}
+
 }  // namespace
 
 void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
   const std::uint64_t version = show_.version().number;
-  if (const std::uint64_t by = removed_by_.exchange(0); version != 0 && by > version) show_.leave(by);
+  if (const std::uint64_t by = removed_by_.exchange(0);
+      version != 0 && by > version && !is_about_to_return(show_, by))
+    show_.leave(by);
   if (!began_) began_ = asked_at_ = now;
   if (links_->hears_router) heard_at_ = now;
   most_peers_ = std::max(most_peers_, links_->peers.load());

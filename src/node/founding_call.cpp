@@ -14,13 +14,43 @@ FoundingCall::FoundingCall(Node& node, MonoTime now, const std::array<Id, 3>& ro
       began_(now),
       ask_at_(now) {
   node.versions().parts().shelf().put(held_);
-  // No link opens to a router that this node's version lacks. So it goes first, and the routers fetch from
-  // it.
-  const auto is_new = [&](Id router) { return !node.show().nodes.contains(router); };
-  const auto is_silent = [&](Id router) { return router != node.self().id && !node.link(now, router).up; };
-  if (request_.file.follows() != 0 && std::ranges::any_of(routers, is_new) &&
-      std::ranges::count_if(routers, is_silent) >= 2)
-    node.versions().offer(now, request_.version(node.show().id), held_);
+}
+
+void FoundingCall::look_for_strangers(const Show& next) {
+  for (const Id router : era_.routers) {
+    const NodeConfig* const config = lookup(next.nodes, router);
+    if (config != nullptr && !node_.show().nodes.contains(router))
+      strangers_.push_back(
+          {*config, JoinClient(node_.self().id, node_.keyring().bundle(), node_.host().random())});
+  }
+}
+
+void FoundingCall::hear_stranger(Bytes packet) {
+  for (Stranger& stranger : strangers_)
+    stranger.has_answered |= stranger.client.hear(packet) || stranger.client.is_unfounded();
+}
+
+/// Once enough routers have answered, this node takes the version first, and they fetch it from here.
+void FoundingCall::call_strangers(MonoTime now) {
+  const auto is_linked = [&](Id router) { return router == node_.self().id || node_.link(now, router).up; };
+  const auto linked = std::ranges::count_if(era_.routers, is_linked);
+  if (strangers_.empty() || linked >= 2) return;
+  if (std::ssize(ready_) >= linked &&
+      linked + std::ranges::count(strangers_, true, &Stranger::has_answered) >= 2) {
+    node_.versions().offer(now, request_.version(node_.show().id), held_);
+    strangers_.clear();
+  }
+  for (Stranger& stranger : strangers_) {
+    if (stranger.has_answered) continue;
+    const std::size_t paths = std::min(stranger.config.paths.size(), node_.self().paths.size());
+    for (std::size_t path = kLan; path < paths; ++path) {
+      if ((path == kLan) != (stranger.config.site == node_.self().site)) continue;
+      const Buffer request = stranger.client.requests().front();
+      node_.host()
+          .port(kControlThread)
+          .send({static_cast<Path>(path), stranger.config.paths[path].address, request, request.size()});
+    }
+  }
 }
 
 void FoundingCall::hear(MonoTime now, Id router, const FoundingReply& reply) {
@@ -65,6 +95,7 @@ std::optional<MonoTime> FoundingCall::poll(MonoTime now) {
   if (request_.is_agreed && !request_.era && (are_enough(now, tickets) || tickets == std::ssize(ready_)))
     request_.era = era_;
   if (now < ask_at_) return ask_at_;
+  call_strangers(now);
   for (const Id router : era_.routers) node_.call(now, router, Topic::kFounding, request_);
   return ask_at_ = now + 50ms;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/applier.h"
+#include "node/join.h"
 
 namespace framelock {
 
@@ -14,11 +15,23 @@ class FoundingCall {
   FoundingCall(Node& node, MonoTime now, const std::array<Id, 3>& routers, FileListing file, Parts parts,
                Applier::Done done);
 
+  /// No link opens to a router that this node's version lacks. So those that `next` adds are called as by
+  /// `join`.
+  void look_for_strangers(const Show& next);
+  void hear_stranger(Bytes packet);
+
   void hear(MonoTime now, Id router, const FoundingReply& reply);
   /// Returns when to be polled next, or nothing once it has called back.
   std::optional<MonoTime> poll(MonoTime now);
 
  private:
+  struct Stranger {
+    NodeConfig config;
+    JoinClient client;
+    bool has_answered = false;
+  };
+
+  void call_strangers(MonoTime now);
   /// Whether it may go on with so many routers.
   bool are_enough(MonoTime now, std::ptrdiff_t routers);
 
@@ -29,6 +42,7 @@ class FoundingCall {
   Applier::Done done_;
   MonoTime began_;
   MonoTime ask_at_;
+  std::vector<Stranger> strangers_;
   std::set<Id> ready_;
   std::set<Id> have_run_it_;  ///< Those that say LastRun::kKept.
   /// Of a router that may only have been off for the last edit, which the other two can show.

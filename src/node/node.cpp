@@ -184,6 +184,10 @@ void Node::receive(MonoTime now, const Batch& batch) {
   const MonoTime latest = parts_->advance(now);
   batch.for_each_packet([&](Bytes packet) {
     if (is_join_packet(packet) && self().role == Role::kRouter) return parts_->answer_join(batch, packet);
+    if (is_join_packet(packet) && !parts_->founding_calls.empty()) {
+      for (FoundingCall& call : parts_->founding_calls) call.hear_stranger(packet);
+      return;
+    }
     parts_->mesh.receive(latest, now, batch.path, batch.peer, packet);
   });
 }
@@ -224,12 +228,17 @@ void Node::note_failed_send(Path path, const Address& to, std::errc error) {
 
 void Node::apply(ShowFile file, std::function<void(const ApplyAnswer&)> done) {
   Pins pins = file.pins;
+  ShowPtr ordered;
+  if (file.approval.orders_catalogue && !why_unreadable(file, LocalSettings{}.origin))
+    ordered = read_show({.file = {.text = file.text, .hosts = file.hosts, .pins = pins}});
   framelock::Parts held;
   FileListing listing = take_apart(std::move(file), held);
-  post([this, pins = std::move(pins), listing = std::move(listing), held = std::move(held),
+  post([this, ordered, pins = std::move(pins), listing = std::move(listing), held = std::move(held),
         done = std::move(done)](MonoTime now) {
     if (begins_catalogue(listing.approval)) {
       parts_->founding_calls.emplace_back(*this, now, pins.catalogue, listing, held, done);
+      if (ordered && versions().is_signed(listing))
+        parts_->founding_calls.back().look_for_strangers(*ordered);
     } else if (auto losses = seatings().lost_by(pins, listing.approval);
                !losses.empty() && is_approved(listing, show().id, show_key())) {
       done({ApplyResult::kRefused, show().version, std::move(losses)});

@@ -49,9 +49,10 @@ void Seatings::seat_first_version() {
 bool Seatings::has_ended(Id schedule, const Seating& seating) const {
   if (schedule == catalogue::kId) return seating.era < catalogue_era_of(file_->version);
   const Production* production = lookup(file_->productions, schedule);
-  // A later addition than the file's has been undone by a restore.
+  // A later addition than the file's, from before the catalogue's order, was undone by a restore.
   return production == nullptr || (production->added > 1 && seating.era < first_era(production->added)) ||
-         (file_->version != 0 && seating.era >= first_era(production->added + 1));
+         (file_->version != 0 && seating.era >= first_era(production->added + 1) &&
+          seating.era % first_era(1) < least_era(0, file_->version));
 }
 
 ShowPtr Seatings::take_show() {

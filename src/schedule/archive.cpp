@@ -8,7 +8,7 @@ namespace {
 
 /// The rest can wait for the next note.
 auto urgent_part(const Papers& papers) {
-  return std::tie(papers.ticket, papers.number, papers.era, papers.drawn);
+  return std::tie(papers.ticket, papers.number, papers.era, papers.drawn, papers.is_backup);
 }
 
 }  // namespace

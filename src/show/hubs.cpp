@@ -61,6 +61,7 @@ void read_hub(Draft& draft, const Setting& table, const std::filesystem::path& s
 
 /// Routers that hold a production come first, since the others may be switched off. But wherever there are
 /// three hubs, it takes one from each in turn, which leaves none with a majority.
+/// The last two go by their place in the file, since a production may be moving to routers that are not up.
 void choose_timekeepers(Draft& draft, const Setting& hubs) {
   Show& show = draft.show;
   const auto named =
@@ -73,18 +74,28 @@ void choose_timekeepers(Draft& draft, const Setting& hubs) {
   const bool spreads = std::ranges::count_if(show.hub_order, has_routers) >= 3;
   const auto is_idle = [&](Id router) { return !holds_production(show, router); };
   std::multimap<std::tuple<bool, std::size_t, bool>, Id> by_rank;
+  std::multimap<std::size_t, Id> by_place;
   for (const Id hub : show.hub_order) {
     std::size_t rank = 0;
     std::vector<Id> routers = show.sites.at(hub).routers;
+    std::erase_if(routers,
+                  [&](Id router) { return static_cast<bool>(draft.node_tables.at(router)["timekeeper"]); });
+    for (std::size_t place = 0; place < routers.size(); ++place) by_place.emplace(place, routers[place]);
     std::ranges::stable_sort(routers, {}, is_idle);
     for (const Id router : routers) {
-      if (!draft.node_tables.at(router)["timekeeper"])
-        by_rank.emplace(std::tuple(!spreads && is_idle(router), rank++, is_idle(router)), router);
+      by_rank.emplace(std::tuple(!spreads && is_idle(router), rank++, is_idle(router)), router);
     }
   }
   if (by_rank.empty()) hubs.fail("a show needs a [[hub.router]] that may keep the time");
-  int chosen = 0;
-  for (const auto& [rank, router] : by_rank) show.nodes.at(router).timekeeper = chosen++ < kMaxTimekeepers;
+  std::set<Id> chosen;
+  const auto fill = [&](const auto& candidates, int most) {
+    for (const auto& [rank, router] : candidates) {
+      if (std::ssize(chosen) < most) chosen.insert(router);
+    }
+  };
+  fill(by_rank, kMaxTimekeepers / 2 + 1);
+  fill(by_place, kMaxTimekeepers);
+  for (const Id router : chosen) show.nodes.at(router).timekeeper = true;
 }
 
 void read_receivers(Draft& draft, const Setting& table, const std::string& first_name, Site& site) {

@@ -56,7 +56,9 @@ std::uint64_t EraCaller::call(MonoTime now, const Production& production, const 
           : gathering.routers.size() >= 3 && std::ranges::count_if(production.routers, asks) >= 2;
   const bool is_due = (is_ordered || is_first_start) && are_enough;
   gathering.due_since = is_due ? std::min(gathering.due_since, now) : kNever;
-  const std::uint64_t least = least_era(production.added, state.version) + (is_first_start ? 0 : 1);
+  // A recovery that had no version to go by has forgotten when the production was added.
+  const std::uint64_t added = std::max(production.added, latest / first_era(1));
+  const std::uint64_t least = least_era(added, state.version) + (is_first_start ? 0 : 1);
   // Another of the catalogue's routers may have called for a later one.
   return is_due ? std::max({latest + 1, least, drawn_for}) : 0;
 }
