@@ -135,7 +135,9 @@ Each is a pair of histories that give the same packets at the same times, and wa
 | --- | --- | --- |
 | A free camera pauses for 100 ms, and its timestamps leave that out. | Its way grows by 100 ms. | Pictures keep their frames until the table follows. To drop every late picture would turn all jitter that the delay was set to absorb into repeats. |
 | A locked camera's clock is 1 s slow from its first packet. | Its encoder takes 1 s. | The timestamp is believed. One that leaps ahead alone differs from any latency, so that picture is now dropped. |
-| An encoder restarts on a new port. | It pauses, and a stray starts on its machine. | They differ only if the old port speaks again, which no wait can rule out. `sender` with a port does. |
+| An encoder restarts on a new port. | It pauses, and a stray starts on its machine. | The gateway [asks whether the old port is closed](bug-stray-encoder-airs.md#in-the-cameras-pause). Behind a firewall the two still look alike, and only `sender` with a port parts them. |
+| At twins, a free camera is 150 ms late for four fifths of each second. | The same delay comes once, and passes. | The pictures that are on time show that the table is true. To follow the late ones would air every picture 150 ms from its instant, so they are marked repeats. |
+| An inserter ends a frame at its marker, and has no more cues. | It goes on after its marker for the first time, and this twin loses that packet. | The frame passes for whole. Only a later packet shows the loss, and none may come before the frame must leave. |
 | A sound goes from 48,000 to 44,100 samples a second. | Its queue grows by 81 ms a second. | They differ only once the queue would have overflowed. To be silent sooner is to be silent for queues, which is a known issue already. |
 
 A stray on another machine wins if the camera is away for a second after a gateway's restart. That one can be made to cost time, by barring other machines for good. It was not: a show
