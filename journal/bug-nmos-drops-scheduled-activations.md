@@ -6,8 +6,10 @@
 
 **Cause.** Answers from before the request were taken up after it. A sender's activation was tied to a format that it never states.
 
-**Fix.** A look round is thrown away if a change came meanwhile. A sender's activation outlasts any format.
+**Fix.** If a change came meanwhile, its own newer answers are used. A sender's activation outlasts any format.
 
 **Test.** The cases `scheduled_activation_is_refused_for_an_address_that_was_left` and `new_rate_drops_a_scheduled_activation`.
+
+**Wrong guesses.** Throwing the old answers away let a stream of changes keep a woken receiver dark, as the test of the fix showed with `nmos_changes_keep_other_outputs_dark`.
 
 **Cost.** Nothing that was measured.

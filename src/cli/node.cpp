@@ -174,7 +174,7 @@ Step run_when_ports_are_free(const NodeShow& show, bool is_restart, const std::f
     } catch (const std::system_error& error) {
       const bool may_be_freed = error.code() == std::errc::address_in_use && show.version().number > 1;
       if (!may_be_freed || tries == kTries) {
-        if (!is_restart && !(may_be_freed && show.follows_crash())) throw;
+        if (!is_restart) throw;
         // Nobody is at hand, so whatever restarts the node must go on trying.
         spdlog::critical("{}", error.what());
         throw CLI::RuntimeError(1);

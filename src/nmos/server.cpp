@@ -212,7 +212,7 @@ class Server::Parts final : private http::Handler {
     http::Response response = http::failure_response();
     run_or_fail_alone(
         [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });
-    has_changed_since_asking_ |= response.status < 300;
+    if (response.status < 300) heard_since_.emplace(elsewhere.begin(), elsewhere.end());
     ask_twin_soon(has_news_, kWithNews);
     poll();
     reply(std::move(response));
@@ -235,14 +235,14 @@ class Server::Parts final : private http::Handler {
     const bool is_back = is_held(asked);
     if (!bay_.has_connections()) return hold_.lift(asked);
     if (std::exchange(is_looking_out_, true)) return;
-    has_changed_since_asking_ = false;
+    heard_since_.reset();
     lookout_thread_.post([this, asked, is_back, show = bay_.show(), self = bay_.node().id] {
       if (is_back) ask_twin("", Neighbours::kLongestWait);
       thread_.post([this, asked, is_back, show, elsewhere = lookout_.ask(*show, self, is_back)] {
         is_looking_out_ = false;
-        // Otherwise it may have taken or booked an address that they have left since.
-        if (show == bay_.show() && !has_changed_since_asking_) {
-          bay_.hear(elsewhere);
+        // A change since then may have taken or booked an address that they have left, by newer answers.
+        if (show == bay_.show() || heard_since_) {
+          bay_.hear(heard_since_.value_or(elsewhere));
           publish();
           if (is_back) hold_.lift(asked);
         }
@@ -417,9 +417,9 @@ class Server::Parts final : private http::Handler {
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;
   bool is_looking_out_ = false;
-  bool has_changed_since_asking_ = false;
-  ArrivedAt asked_at_;     ///< When a change was last let in.
-  ArrivedAt followed_at_;  ///< When the twin last had news.
+  std::optional<std::vector<SentStream>> heard_since_;  ///< For a change, since the lookout asked.
+  ArrivedAt asked_at_;                                  ///< When a change was last let in.
+  ArrivedAt followed_at_;                               ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.
   std::deque<std::pair<http::Request, http::Reply>> changes_;

@@ -30,11 +30,19 @@ void Wish::make(Kind kind) {
   kind_ = kind;
   if (asking_for_) asking_for_ = Kind::kNone;
   awaited_version_ = 0;
+  is_reload_unanswered_ = false;
 }
 
 std::optional<ShowFile> Wish::next_request(const Version& in_force, const Show& show,
                                            std::optional<ShowTime> now) {
   if (kind_ == Kind::kNone || asking_for_ || in_force.number < awaited_version_) return std::nullopt;
+  // A node that restarts for the very version that it asked for never hears the answer.
+  if (std::exchange(is_reload_unanswered_, false) &&
+      (in_force.number == asked_at_version_ || in_force.proposed)) {
+    kind_ = Kind::kNone;
+    refuse("two of the catalogue's routers must answer, and they do not");
+    return std::nullopt;
+  }
   std::optional<ShowFile> request = kind_ == Kind::kFound ? found(in_force, show) : std::nullopt;
   if (kind_ == Kind::kOrder) {
     request = order(in_force, show);
@@ -128,11 +136,12 @@ void Wish::hear(const ApplyAnswer& answer) {
     awaited_version_ = asked_at_version_ + 1;
     return;
   }
-  if (answer.result == ApplyResult::kUnknown && asked_for != Kind::kReload) return;
+  if (answer.result == ApplyResult::kUnknown) {
+    is_reload_unanswered_ = asked_for == Kind::kReload;
+    return;
+  }
   kind_ = Kind::kNone;
   if (answer.result == ApplyResult::kRefused) refuse(fmt::to_string(fmt::join(answer.objections, "; ")));
-  if (answer.result == ApplyResult::kUnknown)
-    refuse("two of the catalogue's routers must answer, and they do not");
 }
 
 void Wish::judge(const Version& in_force, const Show& show) try {

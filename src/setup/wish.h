@@ -52,6 +52,7 @@ class Wish {
   std::uint64_t awaited_version_ = 0;
   std::filesystem::path founding_in_;  ///< The folder that has the note.
   bool is_founding_over_ = false;
+  bool is_reload_unanswered_ = false;
   std::string refusal_;
   std::string founding_trouble_;
 };

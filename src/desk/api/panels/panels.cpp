@@ -196,9 +196,7 @@ Id Panels::sound_for(const Output& output, const Changes& changes, std::size_t l
   std::vector movers{output.id};
   if (output.leader != Id{} && (view == nullptr || view->locked_by.empty()))
     movers = {output.leader, output.id};
-  for (const Id mover : movers) {
-    if (const Id* asked = lookup(destinations_[mover].asked, config.layer)) picture = *asked;
-  }
+  if (const Id* asked = lookup(destinations_[output.id].asked, config.layer)) picture = *asked;
   for (const Id mover : movers) {
     const Sources* sources = lookup(changes, mover);
     if (sources != nullptr && sources->at(config.layer) != kNotNamed) picture = sources->at(config.layer);
