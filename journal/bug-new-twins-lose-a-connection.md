@@ -10,4 +10,6 @@
 
 **Test.** The case `making_twins_loses_one_receivers_connections`.
 
+**Wrong guesses.** At first it took such a leg from any entry, so a twin that was added again revived its old legs (`returning_twin_revives_its_old_legs`). And one that was off switched both off (`twin_that_was_off_switches_the_pair_off`).
+
 **Cost.** One more optional key in the saved record.

@@ -190,6 +190,21 @@ Activation Activation::read(const Json& request, ShowTime now) {
   return activation;
 }
 
+bool Connection::complete_from(const Connection& other) {
+  // One that had both legs, and is not this very one, has been replaced.
+  if (other.unconnected.empty() && other.activation != activation) return false;
+  const auto take = [&](std::size_t leg) {
+    if (other.unconnected.contains(leg)) return false;
+    if (other.is_on(leg) && !std::exchange(is_enabled, true)) {
+      for (Leg& own : legs) own.is_enabled = false;
+    }
+    legs.at(leg) = other.legs.at(leg);
+    legs[leg].is_enabled = other.is_on(leg);
+    return true;
+  };
+  return std::erase_if(unconnected, take) > 0;
+}
+
 const char* peer_key(const Stream& stream) { return stream.is_sender() ? "receiver_id" : "sender_id"; }
 
 Json to_json(const Stream& stream, const Connection& connection) {

@@ -47,15 +47,8 @@ struct Connection {
   std::string gave_way;               ///< Why the node has switched it off, or one of its legs, if it has.
   std::set<std::size_t> unconnected;  ///< Legs that the show file has added or changed since.
 
-  /// Takes the legs that only `other` has had connected, as when two receivers become twins. True if any.
-  bool complete_from(const Connection& other) {
-    return std::erase_if(unconnected, [&](std::size_t leg) {
-             if (other.unconnected.contains(leg)) return false;
-             legs.at(leg) = other.legs.at(leg);
-             legs[leg].is_enabled = other.is_on(leg);
-             return true;
-           }) > 0;
-  }
+  /// Takes the legs that `other` was given alone, as when two receivers become twins. True if there are any.
+  bool complete_from(const Connection& other);
   bool is_on(std::size_t leg) const { return is_enabled && legs.at(leg).is_enabled; }
   /// This node's show file has cost it a leg or both, so a twin's copy that is whole outranks it.
   void note_loss() { order -= 1ns; }

@@ -129,8 +129,9 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
       auto made = record.find(stream, part);
       if (!made || is_void(*made)) continue;
       if (Connection* const own = lookup(active_, stream.key); own != nullptr && part == Part::kActive) {
+        const Connection before = *own;
         if (own->complete_from(*made)) keys.push_back(stream.key);
-        made->complete_from(*own);
+        made->complete_from(before);
       }
       if (!outranks(stream, *made, active(stream))) continue;
       if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);

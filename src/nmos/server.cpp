@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/circular_buffer.hpp>
 #include <charconv>
 #include <deque>
 
@@ -45,6 +46,12 @@ static_assert(rtp::AddressHold::kLongestAbsence < Neighbours::kLongestWait);
 
 bool is_old(const http::Request& request) {
   return ArrivedAt::clock::now() - request.arrived > kClientsPatience;
+}
+
+/// Its path, up to the stream's id. Empty for a bulk request, which may be for any.
+std::string stream_in(const http::Request& request) {
+  const std::size_t end = request.target.find("/staged");
+  return end == std::string::npos ? "" : request.target.substr(0, end);
 }
 
 http::Response held_up_response() {
@@ -181,9 +188,8 @@ class Server::Parts final : private http::Handler {
       return welcome(std::string_view(request.target).substr(back.size()), request, std::move(reply));
     if (!is_accepted_change(bay_.node(), request))
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
-    // Requests that waited together, through a pause, come in any order.
-    if (is_old(request) && request.arrived < asked_at_) return reply(held_up_response());
-    asked_at_ = ArrivedAt::clock::now();
+    if (may_be_overtaken(request)) return reply(held_up_response());
+    let_in_.push_back({ArrivedAt::clock::now(), stream_in(request)});
     changes_.emplace_back(request, std::move(reply));
     neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
       // This node may have been away. A twin that is known to be silent is not waited for.
@@ -191,6 +197,15 @@ class Server::Parts final : private http::Handler {
       thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
       passes_over_until_ = neighbours_.passes_over_until();
     });
+  }
+
+  /// Requests that waited together, through a pause, come in any order.
+  bool may_be_overtaken(const http::Request& request) const {
+    const std::string stream = stream_in(request);
+    return is_old(request) && std::ranges::any_of(let_in_, [&](const auto& other) {
+             return other.first > request.arrived &&
+                    (other.second == stream || other.second.empty() || stream.empty());
+           });
   }
 
   /// Changes that are under way may have been judged without that receiver, so its answer waits behind them.
@@ -418,8 +433,8 @@ class Server::Parts final : private http::Handler {
   std::string unreadable_;
   bool is_looking_out_ = false;
   std::optional<std::vector<SentStream>> heard_since_;  ///< For a change, since the lookout asked.
-  ArrivedAt asked_at_;                                  ///< When a change was last let in.
-  ArrivedAt followed_at_;                               ///< When the twin last had news.
+  boost::circular_buffer<std::pair<ArrivedAt, std::string>> let_in_{kMaxConnections};  ///< The last changes.
+  ArrivedAt followed_at_;  ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.
   std::deque<std::pair<http::Request, http::Reply>> changes_;
