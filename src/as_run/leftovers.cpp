@@ -42,12 +42,24 @@ void Leftovers::note(const Production& production, const schedule::Ledger& ledge
 }
 
 void Leftovers::drop(VolumeId volume) {
-  if (stopped_.erase(volume) > 0 && has_record_) save();
+  if (const auto dropped = stopped_.extract(volume); dropped && dropped.mapped().is_kept) save();
+}
+
+void Leftovers::keep(const std::string& production) {
+  for (auto& [volume, stopped] : stopped_) {
+    if (stopped.is_kept || stopped.cuts.empty() || stopped.cuts.front().production.name != production)
+      continue;
+    stopped.is_kept = true;
+    save();
+  }
 }
 
 void Leftovers::save() {
-  if (std::exchange(has_record_, !stopped_.empty()) || has_record_)
-    records_.put(kRecord, has_record_ ? std::optional(encode(stopped_)) : std::nullopt, {});
+  ByVolume kept;
+  std::ranges::copy_if(stopped_, std::inserter(kept, kept.end()),
+                       [](const auto& each) { return each.second.is_kept; });
+  if (std::exchange(has_record_, !kept.empty()) || has_record_)
+    records_.put(kRecord, has_record_ ? std::optional(encode(kept)) : std::nullopt, {});
 }
 
 std::vector<AsRun> Leftovers::take_due(const Volumes& volumes, ShowTime now) {

@@ -17,7 +17,9 @@ class Leftovers {
   bool empty() const { return stopped_.empty(); }
   /// That volume goes on after all.
   void drop(VolumeId volume);
-  /// Call it before the router loses sight of a stopped schedule.
+  /// Call it before the router loses sight of that production's stopped schedule.
+  void keep(const std::string& production);
+  /// Writes those that are kept.
   void save();
   /// The cuts that fell due in volumes which have ended with no successor, and that these did not number.
   /// Those of each get a volume of their own.
@@ -27,6 +29,7 @@ class Leftovers {
   struct Stopped {
     std::uint64_t commands = 0;
     std::vector<AsRun> cuts;
+    bool is_kept = false;
   };
   using ByVolume = std::map<VolumeId, Stopped>;
 

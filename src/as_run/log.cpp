@@ -36,8 +36,9 @@ void AsRunLog::on_show() {
       volumes_.learn(volume);
     }
   }
-  if (std::ranges::any_of(followed_, [&](const auto& each) { return !held.contains(each.first); })) {
-    leftovers_.save();
+  for (const auto& [id, followed] : followed_) {
+    if (held.contains(id)) continue;
+    leftovers_.keep(before->name_of(id));
     volumes_.save();
   }
   followed_ = std::move(held);
@@ -81,7 +82,7 @@ void AsRunLog::join(const Production& production, const schedule::Ledger& ledger
   const LogNumbers& log = ledger.state.log;
   leftovers_.drop(log.volumes.back().id);
   for (const VolumeHead& head : log.volumes) leftovers_.drop(head.previous);
-  leftovers_.save();
+  leftovers_.keep(production.name);
   unstarted_.erase(production.name);
   for (std::size_t next = 1; next < log.volumes.size(); ++next) {
     const VolumeHead& head = log.volumes[next - 1];

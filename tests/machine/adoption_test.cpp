@@ -56,6 +56,16 @@ TEST_F(Adopting, ByInstalmentsChangesNothingUntilTheLastAndKeepsShapesThatAreLef
   EXPECT_THAT(sources_at(kOut1, kept), ElementsAre(camera(7)));
 }
 
+TEST_F(Adopting, BeginsAnOutputAfreshOnceForARemovalThatItMissed) {
+  for (const std::uint64_t version : {5, 6}) {
+    press("anna", Lock{kOut2});
+    Adopt adopt = adopt_of(kWith, tick, version);
+    adopt.removals = {{kOut2, 1}};
+    enter({.adopt = adopt});
+    EXPECT_EQ(state.outputs.at(kOut2).locked_by, version == 5 ? "" : "anna");
+  }
+}
+
 TEST_F(Adopting, CallsOffAllOfASalvoThatLosesAnOutput) {
   const FrameNumber frame = tick + 500;
   press("anna", Take{{{kOut1, {camera(7)}}, {kOut2, {camera(8)}}}, frame, frame, true});

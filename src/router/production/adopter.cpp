@@ -160,6 +160,7 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
     for (const Id id : production.outputs) {
       const Output& output = show.outputs.at(id);
       initial[id] = output.initial;
+      if (output.removals > 0) adopt.removals[id] = output.removals;
     }
     adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
     if (const Show* before =
