@@ -86,8 +86,13 @@ void AsRunLog::review_eras(const Production& production, const VolumeHead& own) 
     }
     if (head.last_row < next->started || (head.wind_back && head.wind_back->to <= next->started)) continue;
     WindBack back = places_before(next->started, head);
-    // A production that has been added again cannot have run twice, so the clocks were wrong.
-    back.is_superseded = head.era / first_era(1) == next->era / first_era(1);
+    // Only an order replaces an era, and only one that has begun. Otherwise the clocks were wrong.
+    const auto began_before = [&](const Volume* each) {
+      return each->head.era == head.era && each->head.started < next->started;
+    };
+    back.is_superseded = next->previous == kUnknownVolume &&
+                         head.era / first_era(1) == next->era / first_era(1) &&
+                         std::ranges::any_of(its, began_before);
     volumes_.learn(Volume{.head = {.id = head.id, .wind_back = back}});
   }
 }

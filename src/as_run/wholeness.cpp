@@ -12,6 +12,12 @@ bool has_previous(const Volumes& volumes, const Volume& volume) {
          std::ranges::any_of(volumes, [&](const auto& other) { return volume.may_follow(other.second); });
 }
 
+/// A frame that seems far older than any row is one of a lower rate, so it sets no end.
+ShowTime end_of(const AsRunSearch& search, const Show& show, ShowTime asked) {
+  const ShowTime by_frames = search.frames_at(show.rate).second;
+  return by_frames < day_of(asked - show.as_run_life) ? search.until : std::min(search.until, by_frames);
+}
+
 /// What the routers that have answered a search say between them.
 class Testimony {
  public:
@@ -21,7 +27,7 @@ class Testimony {
         answers_(answers),
         volumes_(merge_volumes(answers)),
         searched_{std::max(query.bounds().first.first, query.search.from),
-                  std::min(query.bounds().second.first + 1ns, query.search.times_at(show.rate).second)} {}
+                  std::min(query.bounds().second.first + 1ns, end_of(query.search, show, asked))} {}
 
   const Volumes& volumes() const { return volumes_; }
 
@@ -63,7 +69,9 @@ class Testimony {
   /// A disk that was put back to a snapshot passes for one that saw the volume end.
   bool lack_answers(VolumeId id, std::uint64_t commands) const {
     const Volume* volume = lookup(volumes_, id);
-    return volume != nullptr && volume->has_ended && volume->commands < commands && !has_left(*volume) &&
+    return volume != nullptr && volume->has_ended && volume->commands < commands &&
+           (volume->commands > 0 || volume->removed_at || latest_end(volumes_, *volume) < kEndOfTime) &&
+           !has_left(*volume) &&
            meets(*volume, {volume->head.until,
                            std::min(latest_end(volumes_, *volume), volume->removed_at.value_or(kEndOfTime))});
   }

@@ -65,11 +65,12 @@ struct Step {
 
   /// Against another command of its sender. A sender may start its numbers again after kAnswerLife, so they
   /// tell the order only of presses that are no further apart.
-  bool is_older_than(std::uint64_t sequence) const {
+  bool is_older_than(std::uint64_t sequence, FrameNumber decided_by = kForever) const {
     const CommandId other{command.id.sender, sequence};
     const FrameNumber life = state.rate.frames_in(kAnswerLife);
     for (auto at = state.answers.lower_bound({other}); at != state.answers.end() && at->first.id == other;
          ++at) {
+      if (at->second.tick > decided_by) continue;  // The number has been used again.
       const FrameNumber later_by = at->second.pressed - command.pressed;
       if (later_by > life || (later_by >= -life && command.id.sequence < sequence)) return true;
     }
@@ -86,7 +87,7 @@ struct Step {
   /// Numbers are compared under one sender's name, and dates among all of one client's commands.
   bool is_overtaken_in(const OutputState& output, std::uint64_t record) const {
     const LastCommand* of_sender = lookup(output.last_commands, hash_of_sender(command.id.sender) ^ record);
-    if (of_sender != nullptr && is_older_than(of_sender->sequence)) return true;
+    if (of_sender != nullptr && is_older_than(of_sender->sequence, of_sender->tick)) return true;
     const LastCommand* last = lookup(output.last_commands, client ^ record);
     return last != nullptr &&
            (is_pressed_before(last->pressed) ||

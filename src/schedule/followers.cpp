@@ -151,6 +151,13 @@ void adopt_leaders(ScheduleState& state, FrameNumber tick, FrameNumber from,
       if (cut.with_leader == WithLeader::kWholly) cut.left_to = id;
       cut.with_leader = WithLeader::kNo;
       cut.borrowed.clear();
+      const OutputState* rejoined = find_leader(state, output, leader);
+      const Switch* original = rejoined != nullptr ? lookup(rejoined->cuts, frame) : nullptr;
+      if (cut.left_to == Id{} || original == nullptr || original->id != cut.id ||
+          original->namesakes != cut.namesakes)
+        continue;
+      cut.left_to = original->left_to;
+      cut.with_leader = WithLeader::kWholly;
     }
   }
   keep_all_in_step(state, tick);

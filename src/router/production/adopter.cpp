@@ -26,7 +26,9 @@ bool list_outputs(const Show& show, const Production& production, const Schedule
     if (coming && coming->version == adopt.version && coming->outputs.contains(output)) continue;
     if (bytes >= kMostShapeBytes) return false;
     OutputShape& shape = adopt.outputs[output] = shape_of(show.outputs.at(output));
-    if (has_shape(state, output, shape)) shape = {};
+    if (has_shape(state, output, shape) &&
+        state.outputs.at(output).removals == show.outputs.at(output).removals)
+      shape = {};
     bytes += encode(shape).size() + sizeof(Id) + sizeof(SoundRules);
   }
   return true;

@@ -1,0 +1,29 @@
+"""followers.md: "Cancelling a leader's booking calls it off on every follower". A file takes `follows` away, and the next puts it back.
+The leader's booking is then cancelled by its frame, with an `ack`. The follower still cuts on that frame, alone.
+--control leaves `follows` in both files."""
+import time
+
+from record_rig import CONTROL, Air, Plant, expect, finish, frame_now, give_up, production, routers, show_text, wait_for
+
+nodes = ["v", *routers("a"), "a/receiver", "a/desk"]
+
+
+def text(follows, cameras=4):
+    made = production("p", routers("a"), (0, 1))
+    if follows:
+        del made["output"][1]["initial"]
+        made["output"][1]["follows"] = "out0"
+    return show_text(nodes, [made], cameras)
+
+
+with Air() as air, Plant(text(True)) as plant:
+    plant.found(*nodes)
+    booked = plant.cut("p/out0", "v/cam1", frame=frame_now() + 15 * 50)
+    for each in text(CONTROL, 5), text(True):
+        plant.apply(each), time.sleep(1.5)
+    if (answer := plant.call("/v1/cancels", {"output": "p/out0", "frame": booked})[1]).get("result") != "ack":
+        give_up(answer)
+    wait_for(lambda: frame_now() > booked + 75, 20)
+    shown = [wait_for(lambda: air.showing(n), 5) for n in (0, 1)]
+    expect("both stay on v/cam0", shown, shown == ["v/cam0"] * 2)
+finish()
