@@ -11,3 +11,5 @@
 **Test.** `follower_is_cut_to_a_dead_camera`, `cancel_on_a_former_follower_cancels_the_leader`, `upgraded_follower_airs_its_old_leaders_booking`, `Follower.GetsItsLeadersFallback*`, `FollowerOfAnOlderRelease.*`.
 
 **Cost.** Nothing that was measured.
+
+**A regression.** The test of the fixes took `follows` away and put it back. The copy stayed apart, and aired after the leader's was cancelled. The two are now joined again: `follower_that_rejoins_airs_a_cancelled_booking`.

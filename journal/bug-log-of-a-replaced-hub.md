@@ -11,3 +11,5 @@
 **Test.** `superseded_hub_passes_its_log_for_whole`, `dead_hub_that_boots_before_its_uplink_spoils_the_log`, `no_notice_when_a_forced_move_resets_the_outputs`, `cuts_dated_ahead_of_a_removed_production_come_last`.
 
 **Cost.** A gateway that lies can put exports in doubt. Two histories of one era, as from a clone, are still not marked.
+
+**A regression.** The test of the fixes found true cuts marked as superseded after wrong clocks. The mark now needs an order, and an era that had begun before it: `wrong_clocks_mark_true_cuts_superseded`.

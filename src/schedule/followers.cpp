@@ -98,6 +98,18 @@ void drop_leaders_cuts(OutputState& follower, FrameNumber from) {
   }
 }
 
+/// A booking and the copy that a former follower kept are one again, once either output follows the other.
+void rejoin_copies(const ScheduleState& state, OutputState& follower) {
+  const OutputState* leader = find_leader(state, follower, follower.leader.value_or(Id{}));
+  if (leader == nullptr) return;
+  for (auto& [frame, cut] : follower.cuts) {
+    const Switch* leaders = lookup(leader->cuts, frame);
+    if (leaders == nullptr || leaders->id != cut.id || leaders->namesakes != cut.namesakes) continue;
+    if (std::exchange(cut.left_to, leaders->left_to) != leaders->left_to)
+      cut.with_leader = WithLeader::kWholly;
+  }
+}
+
 /// An older release marked no cut as a leader's. Those name the leader's pictures, and nothing else.
 void set_first_leader(const ScheduleState& state, OutputState& follower, Id id) {
   if (follower.leader) return;
@@ -151,15 +163,9 @@ void adopt_leaders(ScheduleState& state, FrameNumber tick, FrameNumber from,
       if (cut.with_leader == WithLeader::kWholly) cut.left_to = id;
       cut.with_leader = WithLeader::kNo;
       cut.borrowed.clear();
-      const OutputState* rejoined = find_leader(state, output, leader);
-      const Switch* original = rejoined != nullptr ? lookup(rejoined->cuts, frame) : nullptr;
-      if (cut.left_to == Id{} || original == nullptr || original->id != cut.id ||
-          original->namesakes != cut.namesakes)
-        continue;
-      cut.left_to = original->left_to;
-      cut.with_leader = WithLeader::kWholly;
     }
   }
+  for (auto& output : state.outputs) rejoin_copies(state, output.second);
   keep_all_in_step(state, tick);
 }
 
