@@ -29,6 +29,9 @@ machine waits 250 ms, and another machine 1 s. A file that is missing or damaged
 
 **Test.** `stray_airs_in_a_pause` and `Senders.ANewPortWaits*`.
 
-**Cost.** Behind a firewall that drops either packet, a restart on a new port costs 10 s. Linux sends one machine six such answers at once and then one a second, so many encoders that restart together return in turn.
+**Cost.** Behind a firewall that drops either packet, a restart on a new port costs 10 s.
+
+**A regression,** found by the test of the media fixes. Linux sends one peer six such answers at once and then one a second, so 16 streams that restarted together took up to 10 s. Loopback has no such limit, and hid it.
+A machine that has closed three ports within 6 s is now taken to be restarting all that have stopped. Test: `restarted_encoder_of_many_channels_waits_10_s`.
 
 **Left.** A pause of over 10 s looks like a restart behind a firewall. An encoder that has ended, and a stray that then starts, look like any restart. `Senders.KnownBug*` shows the first. Data is not asked about, since a cue cannot wait.

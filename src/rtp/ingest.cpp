@@ -26,12 +26,14 @@ constexpr double kThreadMbps = 3600;
 class Reader final : public ServiceLoop {
  public:
   Reader(const Setup& setup, Service& gateway, Intake& intake, const Latest<Timebase>& timebase,
-         Ingest::ProxyTap tap, std::shared_ptr<Holders> holders, Inspector* inspector)
+         Ingest::ProxyTap tap, std::shared_ptr<Holders> holders, std::shared_ptr<PortAnswers> port_answers,
+         Inspector* inspector)
       : ServiceLoop(setup, gateway),
         intake_(intake),
         timebase_(timebase),
         tap_(std::move(tap)),
         holders_(std::move(holders)),
+        port_answers_(std::move(port_answers)),
         inspector_(inspector) {}
 
  private:
@@ -146,8 +148,8 @@ class Reader final : public ServiceLoop {
     const auto* const source = camera != nullptr ? std::get_if<RtpSource>(&camera->source) : nullptr;
     if (key.second == Use::kData || (source != nullptr && source->srt)) return {};
     return [this, &stream](std::size_t leg, const Address& port) {
-      return stream.legs.at(leg).probe.is_closed(clock().now(), port,
-                                                 stream.input->setting().on_leg(leg).interface);
+      return stream.legs.at(leg).probe.is_closed(
+          clock().now(), port, stream.input->setting().on_leg(leg).interface, *port_answers_);
     };
   }
 
@@ -299,6 +301,7 @@ class Reader final : public ServiceLoop {
   const Latest<Timebase>& timebase_;
   Ingest::ProxyTap tap_;
   std::shared_ptr<Holders> holders_;
+  std::shared_ptr<PortAnswers> port_answers_;
   Inspector* inspector_;
 
   std::map<Key, Stream> streams_;
@@ -337,12 +340,13 @@ Ingest::Ingest(const Setup& setup, Intake& intake, const Latest<Timebase>& timeb
       fmt::format("holders-{:08x}-{:08x}", static_cast<std::uint32_t>(id_of(setup.show->name)),
                   static_cast<std::uint32_t>(setup.self));
   const auto holders = std::make_shared<Holders>(notes.empty() ? notes : notes / name);
+  const auto port_answers = std::make_shared<PortAnswers>();
   double mbps = 0;
   for (const Load& load : sources_read(*setup.show, setup.self)) mbps += load.mbps;
   const int threads = std::max(kThreadsPerWorker * setup.show->nodes.at(setup.self).workers,
                                static_cast<int>(std::lround(mbps / kThreadMbps)));
   start<Reader>("rtp in", Priority::kMedia, std::min(threads, kThreadsPerWorker * kMaxWorkers), setup, intake,
-                timebase, tap, holders, inspector);
+                timebase, tap, holders, port_answers, inspector);
 }
 
 }  // namespace framelock::rtp

@@ -1,19 +1,34 @@
 // Asks an encoder's machine whether the port that it was sending from has been closed.
 #pragma once
 
+#include <mutex>
 #include <optional>
+#include <vector>
 
 #include "io/udp.h"
 #include "time/time.h"
 
 namespace framelock::rtp {
 
+/// The answers that a gateway's probes have had lately. Any thread may call it.
+class PortAnswers {
+ public:
+  void note_closed(MonoTime now, const Address& port);
+  /// Linux gives one peer six answers at once, and then one a second. So a machine that has just given
+  /// several is restarting many streams, and its silence says nothing of this one.
+  bool may_be_spent(MonoTime now, const Address& port);
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::pair<MonoTime, Address>> closed_;
+};
+
 /// It sends an empty datagram there, which a closed port answers with ICMP. An open one says nothing, and nor
 /// does a firewall.
 class PortProbe {
  public:
   /// Never waits, so call it again for the answer. `interface` may be empty.
-  bool is_closed(MonoTime now, const Address& port, const std::string& interface);
+  bool is_closed(MonoTime now, const Address& port, const std::string& interface, PortAnswers& answers);
 
  private:
   std::optional<UdpSocket> socket_;  ///< Connected to `port_`.
