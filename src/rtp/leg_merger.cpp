@@ -74,6 +74,8 @@ Likeness LegMerger::compare(MonoTime now, std::size_t leg, const Address& name, 
   constexpr unsigned kTicks = 1U << 13;
   // A network makes its own copies within this long.
   constexpr Duration kLongestEcho = 250ms;
+  // The very same bytes on the other leg are a copy for longer.
+  constexpr Duration kLongestQueue = 10s;
   const Seen fresh{header_hash(name, packet),
                    static_cast<std::uint16_t>(XXH3_64bits(packet.payload.data(), packet.payload.size())),
                    static_cast<std::uint16_t>(static_cast<unsigned>(now.time_since_epoch() / kTick) % kTicks),
@@ -83,7 +85,10 @@ Likeness LegMerger::compare(MonoTime now, std::size_t leg, const Address& name, 
   // One leg's socket may be read well after the other's.
   const unsigned ticks = (kTicks + fresh.tick - seen.tick) % kTicks;
   const Duration apart = std::min(ticks, kTicks - ticks) * kTick;
-  if (seen.header != fresh.header || apart > (is_echo ? kLongestEcho : kLongestSkew)) {
+  const Duration longest = is_echo                         ? kLongestEcho
+                           : seen.payload == fresh.payload ? kLongestQueue
+                                                           : kLongestSkew;
+  if (seen.header != fresh.header || apart > longest) {
     seen = fresh;
     return Likeness::kNone;
   }

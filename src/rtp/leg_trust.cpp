@@ -9,11 +9,11 @@
 namespace framelock::rtp {
 namespace {
 
-/// In one stream, packets that come at about one time have their timestamps and numbers in the same order.
+/// In one stream, timestamps and numbers run in the same order. Far apart, the numbers may have wrapped.
 bool are_out_of_step(const Header& one, const Header& other) {
   const std::int64_t ticks = ticks_between(one.timestamp, other.timestamp);
-  return ticks * static_cast<std::int16_t>(other.sequence - one.sequence) < 0 ||
-         span_of(std::abs(ticks)) > LegMerger::kLongestSkew;
+  return ticks * static_cast<std::int16_t>(other.sequence - one.sequence) < 0 &&
+         span_of(std::abs(ticks)) <= 2 * LegAligner::kPatience;
 }
 
 }  // namespace
@@ -42,7 +42,11 @@ bool LegTrust::add(MonoTime now, std::size_t leg, const Address& from, const Pac
 void LegTrust::weigh(MonoTime now, std::size_t leg, const Packet& packet, Likeness likeness) {
   if (likeness == Likeness::kDifferent) {
     differed_at_ = now;
-    part();
+    is_proved_ = false;
+    // Of legs that have been merged, one may only be damaging some packets. The other can then still take
+    // over.
+    unmatched_since_ = unmatched_since_.value_or(now);
+    if (!addresses_.at(1 - own_leg_) || now > *unmatched_since_ + kTimeToMatch) part();
   } else if (likeness == Likeness::kSame) {
     unmatched_since_.reset();
     if (now < differed_at_ + kTimeToMatch || (differs_ && !is_telling(packet.payload, is_picture_))) return;
