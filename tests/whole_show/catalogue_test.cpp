@@ -232,6 +232,7 @@ TEST(Catalogue, SpreadsNoVersionThatAPowerCutCouldUndo) {
     stop(studio, kRouters);
     const std::uint64_t spread = studio.desk().version()->number;
     if (spread == 1) continue;
+    stop(studio, {"a/desk", "b/desk"});  // They would give it back.
     for (const std::string& router : kRouters) studio.cluster.disk(id_of(router)).full = 0;
     restart(studio);
     ASSERT_EQ(version_at(studio, "a/r1"), spread) << to_ms(lag);

@@ -503,6 +503,18 @@ TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheyReachOnlyTheRece
   EXPECT_EQ(metric("a/r1", "schedule_joins_total"), 0);
 }
 
+TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheNewOnesAreSlowToAnswer) {
+  abandon(kRouters, kInB);
+  order();
+  stop(studio, {"a/receiver"});
+  isolate(studio, kInB, 900ms);
+  start(studio, kRouters);
+  for (int look = 0; look < 400; ++look) {
+    studio.world.run_for(10ms);
+    ASSERT_LE(metric("a/r1", "schedule_joins_total"), 0) << look;
+  }
+}
+
 TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheyReachTheDesks) {
   abandon(kRouters, kInB);
   order();
