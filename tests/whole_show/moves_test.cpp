@@ -504,10 +504,16 @@ TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheyReachOnlyTheRece
 }
 
 TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheNewOnesAreSlowToAnswer) {
+  const Names desks{"a/desk", "b/desk"};
+  const auto before_the_move = studio.cluster.disk(id_of("a/desk")).contents;
   abandon(kRouters, kInB);
   order();
+  // Only the new routers are left to tell of the move.
   stop(studio, {"a/receiver"});
-  isolate(studio, kInB, 900ms);
+  stop(studio, desks);
+  for (const std::string& desk : desks) studio.cluster.disk(id_of(desk)).contents = before_the_move;
+  isolate(studio, kInB, 950ms);
+  start(studio, desks);
   start(studio, kRouters);
   for (int look = 0; look < 400; ++look) {
     studio.world.run_for(10ms);
