@@ -53,6 +53,8 @@ std::vector<std::string> command_with(Duration longest_analysis, const std::vect
   // By default it reads 5 s of a transport stream before it gives anything.
   add({"-scan_all_pmts", "0", "-analyzeduration", std::to_string(longest_analysis / 1us), "-fpsprobesize",
        "0"});
+  // It would search 5 MB of ST 302 for another codec. LATM is known by its third frame.
+  add({"-max_probe_packets", "8"});
   // Each thread of a decoder holds a frame back.
   add({"-threads", "2", "-f", "mpegts", "-i", "pipe:0", "-map", "0:0"});
   command.insert(command.end(), conversion.begin(), conversion.end());
