@@ -568,3 +568,94 @@ The last column names what a later entry has replaced.
 | [console-unknown-program](bug-console-unknown-program.md) | A desk with no routers broke the rows. |
 | [console-venue-page](bug-console-venue-page.md) | The tiles went blank when a venue was added. |
 | [withdrawal-waits-for-the-store](bug-withdrawal-waits-for-the-store.md) | A withdrawn token went on cutting while the desk's store hung. |
+| [a-desks-bundle-runs-a-router](bug-a-desks-bundle-runs-a-router.md) | A desk's bundle runs a router. |
+| [apply-sees-a-stranding-and-goes-on](bug-apply-sees-a-stranding-and-goes-on.md) | `apply` saw a stranded schedule, and went on. |
+| [backup-from-before-a-move](bug-backup-from-before-a-move.md) | A backup from before a move was passed over. |
+| [bad-certificates-are-silent](bug-bad-certificates-are-silent.md) | Bad certificates raise no alarm. |
+| [cancel-removes-a-namesake](bug-cancel-removes-a-namesake.md) | A cancel removed another booking of its number. |
+| [cancelled-booking-after-the-upgrade](bug-cancelled-booking-after-the-upgrade.md) | A cancelled booking came back after the upgrade. |
+| [check-describes-another-show](bug-check-describes-another-show.md) | `check` and the rehearsal's judge described another show. |
+| [check-overlooks-feeds](bug-check-overlooks-feeds.md) | `check` overlooked hand-offs and recordings. |
+| [clock-ahead-wipes-incidents](bug-clock-ahead-wipes-incidents.md) | A clock that was a year ahead deleted every incident. |
+| [commands-call-localhost](bug-commands-call-localhost.md) | Commands call their own machine. |
+| [console-forgets-silent-nodes](bug-console-forgets-silent-nodes.md) | A dead receiver's hand-offs vanished, and its version was untold. |
+| [console-hides-followers](bug-console-hides-followers.md) | A follower that was out of step read "follows". |
+| [console-hides-seats](bug-console-hides-seats.md) | Nothing showed that a move was still under way. |
+| [console-loses-page-edits](bug-console-loses-page-edits.md) | The page editor lost a deleted page, an order and a gap. |
+| [console-unclear-words](bug-console-unclear-words.md) | The console's refusals were clipped, stale or in a programmer's words. |
+| [console-untold-lock](bug-console-untold-lock.md) | A broken lock went untold. |
+| [containers](bug-containers.md) | In containers, an update stops the show and nothing is recorded. |
+| [copies-draw-a-path-away](bug-copies-draw-a-path-away.md) | Copies draw a path away. |
+| [damaged-copy-forgets-withdrawals](bug-damaged-copy-forgets-withdrawals.md) | A damaged copy of the tokens forgets withdrawals. |
+| [dead-sound-takes-the-slack](bug-dead-sound-takes-the-slack.md) | A dead commentary left the mix beside it no slack. |
+| [desk-lamps-by-old-news](bug-desk-lamps-by-old-news.md) | A desk's lamps followed old news. |
+| [empty-token-cuts-as-the-engineer](bug-empty-token-cuts-as-the-engineer.md) | An empty token cuts as the engineer. |
+| [fallback-loses-a-healthy-mix](bug-fallback-loses-a-healthy-mix.md) | A fallback took a healthy mix off air. |
+| [ffmpeg-is-not-confined](bug-ffmpeg-is-not-confined.md) | ffmpeg parsed a stranger's stream with the gateway's rights. |
+| [files-are-described-wrongly](bug-files-are-described-wrongly.md) | Files and streams were described wrongly. |
+| [followers-bookings-and-fallbacks](bug-followers-bookings-and-fallbacks.md) | Three mistakes about followers. |
+| [forced-file-airs-half-a-salvo](bug-forced-file-airs-half-a-salvo.md) | A forced file aired half of a salvo. |
+| [forced-move-to-new-routers](bug-forced-move-to-new-routers.md) | No forced move to routers that the file added. |
+| [founding-ends-with-its-desk](bug-founding-ends-with-its-desk.md) | A founding or an order ended with its desk's restart. |
+| [frames-of-another-rate](bug-frames-of-another-rate.md) | Frame numbers of an old rate were read at the new one. |
+| [go-breaks-a-followers-sound-away](bug-go-breaks-a-followers-sound-away.md) | A panel's go broke a follower's sound away. |
+| [hand-off-hangs-up-at-an-edit](bug-hand-off-hangs-up-at-an-edit.md) | A hand-off hung up, and lost its 5.1, at an edit. |
+| [hand-off-loses-unseen](bug-hand-off-loses-unseen.md) | A hand-off's taker lost packets, with no alarm. |
+| [held-breakaway-on-another-level](bug-held-breakaway-on-another-level.md) | A breakaway that was held up took another sound level off air. |
+| [held-up-sidecar-loses-seconds](bug-held-up-sidecar-loses-seconds.md) | A sidecar that was held up lost seconds, with no alarm. |
+| [incidents-ignore-spares](bug-incidents-ignore-spares.md) | Incidents said "too few to stay on air" of a live show. |
+| [incidents-name-the-wrong-cause](bug-incidents-name-the-wrong-cause.md) | Incidents merged unlike faults, and made light of a stop. |
+| [interlaced-hand-offs-and-recordings](bug-interlaced-hand-offs-and-recordings.md) | Interlace was handed on early, crashed, or was recorded as fields. |
+| [jpeg-xs-recording-has-early-sound](bug-jpeg-xs-recording-has-early-sound.md) | A JPEG XS recording began with its sound early. |
+| [lamp-late-after-a-dead-production](bug-lamp-late-after-a-dead-production.md) | A lamp turned red a second late. |
+| [lamps-stay-lit-after-a-crash](bug-lamps-stay-lit-after-a-crash.md) | A gateway's crash left its lamps lit. |
+| [last-words-wait-for-the-log](bug-last-words-wait-for-the-log.md) | A failed process waits for its log. |
+| [later-era-bars-every-order](bug-later-era-bars-every-order.md) | A receiver's later era barred every order. |
+| [legs-that-mixed-or-mended-nothing](bug-legs-that-mixed-or-mended-nothing.md) | Two legs mixed two cameras, let a stray in, or mended nothing. |
+| [level-added-on-air](bug-level-added-on-air.md) | An added level began early, and a cascade followed it too soon. |
+| [log-doubted-after-orders](bug-log-doubted-after-orders.md) | The log was doubted though nothing was missing. |
+| [log-ends-a-doubt-too-soon](bug-log-ends-a-doubt-too-soon.md) | Three ways in which a short log passed for whole. |
+| [log-of-a-replaced-hub](bug-log-of-a-replaced-hub.md) | The log did not know that a hub had been replaced. |
+| [log-trusts-a-wrong-clock](bug-log-trusts-a-wrong-clock.md) | The log acted on what a wrong clock called old. |
+| [log-what-is-left](bug-log-what-is-left.md) | What is left open in the log and the starts. |
+| [lower-rate-and-reused-number](bug-lower-rate-and-reused-number.md) | A search at a lower rate, and a take that was falsely overtaken. |
+| [many-channels-cannot-be-joined](bug-many-channels-cannot-be-joined.md) | A hand-off of over 8 channels cannot be joined midway (open). |
+| [move-leaves-defaults-behind](bug-move-leaves-defaults-behind.md) | A move left the timekeepers and the catalogue behind. |
+| [names-at-a-desk-that-was-away](bug-names-at-a-desk-that-was-away.md) | A desk that was away booked the other camera after a swap of names. |
+| [new-still-is-dropped](bug-new-still-is-dropped.md) | `apply` dropped a new still without a word. |
+| [new-twins-lose-a-connection](bug-new-twins-lose-a-connection.md) | Making twins of two receivers lost one's NMOS connections. |
+| [nmos-drops-scheduled-activations](bug-nmos-drops-scheduled-activations.md) | Scheduled NMOS activations were dropped. |
+| [nmos-passes-over-a-neighbour-that-is-back](bug-nmos-passes-over-a-neighbour-that-is-back.md) | A receiver took the address of a neighbour that was back. |
+| [node-that-missed-a-version](bug-node-that-missed-a-version.md) | A node that missed a version never heard of it. |
+| [one-bad-file-stops-the-rest](bug-one-bad-file-stops-the-rest.md) | One bad file, or a low disk, stopped the rest. |
+| [order-goes-on-without-the-survivor](bug-order-goes-on-without-the-survivor.md) | An order went on without the one router that had the schedule. |
+| [order-wipes-a-live-production](bug-order-wipes-a-live-production.md) | An order wiped a live production. |
+| [ports-that-change-hands](bug-ports-that-change-hands.md) | A node stays down when ports change hands. |
+| [recording-is-dated-by-the-host](bug-recording-is-dated-by-the-host.md) | A recording had wrong frame numbers. |
+| [relays-crash-on-a-scout](bug-relays-crash-on-a-scout.md) | Two cases crashed now and then in their own relay. |
+| [reload-answers-wrongly](bug-reload-answers-wrongly.md) | `reload` answers wrongly, or ends the node. |
+| [reload-calls-an-applied-file-refused](bug-reload-calls-an-applied-file-refused.md) | A reload called its own applied file refused. |
+| [removed-hub-acknowledges](bug-removed-hub-acknowledges.md) | A hub that a forced file removed went on acknowledging. |
+| [renewing-the-engineers-token](bug-renewing-the-engineers-token.md) | Renewing the engineer's token destroys it. |
+| [reordered-hubs-move-outputs](bug-reordered-hubs-move-outputs.md) | Reordered hubs moved every output. |
+| [router-added-again-never-starts](bug-router-added-again-never-starts.md) | A router that was added again never started. |
+| [routers-with-no-version-take-no-order](bug-routers-with-no-version-take-no-order.md) | Routers that had lost their version took no order. |
+| [seat-names-a-stand-in](bug-seat-names-a-stand-in.md) | `seat` named a router that had never run. |
+| [second-upgrade](bug-second-upgrade.md) | A second upgrade ran the first one's file. |
+| [srt-camera-loses-channels](bug-srt-camera-loses-channels.md) | An SRT camera lost channels, or could not have 10 to 64. |
+| [srt-camera-loses-its-sound](bug-srt-camera-loses-its-sound.md) | An SRT camera went silent, froze, or never aired. |
+| [srt-camera-loses-words](bug-srt-camera-loses-words.md) | An SRT camera lost parts of words. |
+| [srt-camera-passes-its-rate](bug-srt-camera-passes-its-rate.md) | An SRT camera sent several times its `mbps`. |
+| [srt-camera-split-loses-sound](bug-srt-camera-split-loses-sound.md) | Splitting an SRT camera's tracks lost sound in two new ways. |
+| [srt-camera-wrong-colour-and-shape](bug-srt-camera-wrong-colour-and-shape.md) | An SRT camera aired in the wrong colours or shape. |
+| [srt-options](bug-srt-options.md) | SRT calls failed or lost packets on a sound line. |
+| [st302-waits-for-a-probe](bug-st302-waits-for-a-probe.md) | An SRT camera's ST 302 sound began 5 s late. |
+| [stills-early-and-slow](bug-stills-early-and-slow.md) | Stills aired early after two files, and slowly after a start. |
+| [token-named-show-file](bug-token-named-show-file.md) | A token may be named `show file`. |
+| [trust-that-stays](bug-trust-that-stays.md) | Trust that stays. |
+| [undated-retry-after-a-rename](bug-undated-retry-after-a-rename.md) | An undated retry got an error after a rename. |
+| [unsure-saves-pass-for-sure](bug-unsure-saves-pass-for-sure.md) | An unsynced bundle, an old page and a picked sound. |
+| [up-keeps-every-version](bug-up-keeps-every-version.md) | `up` keeps every version. |
+| [version-number-used-twice](bug-version-number-used-twice.md) | An order did not outrank the venues' version. |
+| [watch-misjudges-pictures](bug-watch-misjudges-pictures.md) | The watch misjudged pictures, and half-rate cameras were misread. |
+| [woken-twin-undoes-nmos](bug-woken-twin-undoes-nmos.md) | A twin that woke undid a confirmed NMOS connection. |
