@@ -25,11 +25,8 @@ void reap_abandoned() {
 }
 
 /// Runs between vfork and exec, in the parent's memory: so nothing but system calls.
-[[noreturn]] void become(const Child::Wiring& wiring, char* const* arguments, pid_t parent) {
-  // A reload must wait for a node that is still being loaded, and not end it.
-  sigset_t held;
-  sigemptyset(&held);
-  sigaddset(&held, SIGHUP);
+[[noreturn]] void become(const Child::Wiring& wiring, char* const* arguments, pid_t parent,
+                         const sigset_t& held) {
   pthread_sigmask(SIG_SETMASK, &held, nullptr);
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -45,10 +42,17 @@ void reap_abandoned() {
 /// After a fork, each page that a node's media threads wrote to would cost them a fault.
 pid_t spawn(const Child::Wiring& wiring, char* const* arguments) {
   const pid_t parent = getpid();
+  // A reload must wait for a node that is still being loaded, and not end it. So it is held from birth.
+  sigset_t held;
+  sigemptyset(&held);
+  sigaddset(&held, SIGHUP);
+  sigset_t before;
+  pthread_sigmask(SIG_BLOCK, &held, &before);
   // NOLINTBEGIN(*vfork,*Vfork): posix_spawn cannot tie a child's life to its parent's.
   const pid_t pid = vfork();
-  if (pid == 0) become(wiring, arguments, parent);
+  if (pid == 0) become(wiring, arguments, parent, held);
   // NOLINTEND(*vfork,*Vfork)
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return pid;
 }
 

@@ -94,7 +94,7 @@ void LiveUpgrade::start_and_expect_all_kept() {
   ASSERT_TRUE(eventually([&] {
     status = json::parse(run({"status", "--json"}), nullptr, false);
     return status.is_object() && status["outputs"][0]["live"] == true && status["frame"].is_number();
-  })) << status["alarms"]
+  })) << status.dump()
       << read_text_file(scratch / "log");
   for (std::size_t index = 0; index < told["outputs"].size(); ++index) {
     const json& was = told["outputs"][index];
