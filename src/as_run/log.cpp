@@ -151,22 +151,18 @@ bool AsRunLog::has_whole_log(Id production) const {
   const Followed* live = lookup(followed_, production);
   if (live == nullptr || !live->is_joined) return false;
   const Production& held = show_->productions.at(production);
-  return has_all_from(held.routers, [&](const std::string& name) { return name == held.name; });
+  return has_all_from(held.routers, [&](const Volume& volume) { return volume.production == held.name; });
 }
 
 bool AsRunLog::has_past_logs() const {
-  return has_all_from(show_->catalogue, [&](const std::string& name) {
-    return lookup_named(show_->productions, name) == nullptr;
-  });
+  return has_all_from(show_->catalogue, [&](const Volume& volume) { return is_past(*show_, volume); });
 }
 
 bool AsRunLog::has_all_from(const Routers& keepers,
-                            const std::function<bool(const std::string&)>& is_meant) const {
+                            const std::function<bool(const Volume&)>& is_meant) const {
   if (!on_disk_ || !time_) return false;
   const Holdings own = holdings();
-  const auto is_to_copy = [&](const Wanted& each) {
-    return is_meant(volumes_.all().at(each.range.volume).production);
-  };
+  const auto is_to_copy = [&](const Wanted& each) { return is_meant(volumes_.all().at(each.range.volume)); };
   std::vector<Id> silent(keepers.begin(), keepers.end());
   std::erase_if(silent,
                 [&](Id router) { return router == node_.self().id || peers_.indexes().contains(router); });
@@ -174,8 +170,7 @@ bool AsRunLog::has_all_from(const Routers& keepers,
   // The silent one may be restarting, with the only copy of what is missing here.
   return silent.empty() || peers_.is_long_silent(silent.front()) ||
          std::ranges::none_of(volumes_.all(), [&](const auto& each) {
-           return is_meant(each.second.production) &&
-                  !each.second.gaps(own.of(each.first).rows, *time_).empty();
+           return is_meant(each.second) && !each.second.gaps(own.of(each.first).rows, *time_).empty();
          });
 }
 

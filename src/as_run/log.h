@@ -48,8 +48,8 @@ class AsRunLog {
   /// On disk, or on their way there.
   Holdings holdings() const;
   bool has(const AsRun& row) const;
-  /// Of the logs of the productions that are meant, whether it has all that is to be had.
-  bool has_all_from(const Routers& keepers, const std::function<bool(const std::string&)>& is_meant) const;
+  /// Of the volumes that are meant, whether it has all that is to be had.
+  bool has_all_from(const Routers& keepers, const std::function<bool(const Volume&)>& is_meant) const;
   const Followed* followed(const std::string& production) const;
   std::uint64_t edition() const;
   void join(const Production& production, const schedule::Ledger& ledger);

@@ -152,7 +152,8 @@ std::vector<Wanted> AsRunLog::wanted(const Holdings& own) const {
   for (const auto& [router, index] : peers_.indexes()) {
     for (const auto& [id, theirs] : index.holdings.volumes) {
       const Volume* volume = lookup(volumes_.all(), id);
-      if (volume == nullptr || !kept.contains(volume->production)) continue;
+      if (volume == nullptr || !kept.contains(volume->production) || !keeps(*show_, *volume, node_.self().id))
+        continue;
       // It will soon have the later ones from its own schedule.
       const Followed* live = followed(volume->production);
       const bool is_live = live != nullptr && live->is_joined && live->follower.head().id == id;
@@ -192,7 +193,8 @@ bool AsRunLog::is_whole(const std::string& production, const Holdings& own,
   return std::ranges::none_of(volumes_.all(), [&](const auto& each) {
     const Volume& volume = each.second;
     const TimeSpan kept{kept_from(*show_, volume, *time_), head.until};
-    return volume.production == production && volume.last_heard_of() >= kept.from &&
+    return volume.production == production && keeps(*show_, volume, node_.self().id) &&
+           volume.last_heard_of() >= kept.from &&
            (has_silent_peer || std::ranges::any_of(volume.routers, is_silent)) &&
            std::ranges::any_of(unsure_times(volumes_.all(), volume, own.of(each.first).rows,
                                             std::span(&head, head.id == each.first ? 1 : 0), *time_),

@@ -12,6 +12,10 @@ void keep_earlier(std::optional<ShowTime>& time, const std::optional<ShowTime>& 
   if (other) time = std::min(time.value_or(kEndOfTime), *other);
 }
 
+bool is_to_hold(const Production& production, Id router) {
+  return is_among(production.routers, router) || is_among(production.wanted, router);
+}
+
 }  // namespace
 
 RowRuns Volume::gaps(const RowRuns& held, ShowTime now) const {
@@ -92,17 +96,29 @@ std::map<std::string, const Volume*> newest_volumes(const Volumes& volumes) {
   return newest;
 }
 
+bool is_past(const Show& show, const Volume& volume) {
+  const Production* production = lookup_named(show.productions, volume.production);
+  // What an older release stored has no era.
+  return production == nullptr || (production->added > 1 && volume.head.era < first_era(production->added));
+}
+
+bool keeps(const Show& show, const Volume& volume, Id router) {
+  return is_past(show, volume) || is_to_hold(*lookup_named(show.productions, volume.production), router);
+}
+
 std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router) {
   std::map<std::string, const Volume*> newest = newest_volumes(volumes);
   std::set<std::string> kept;
   for (const auto& [id, production] : show.productions) {
     newest.erase(production.name);
-    if (is_among(production.routers, router) || is_among(production.wanted, router))
-      kept.insert(production.name);
+    if (is_to_hold(production, router)) kept.insert(production.name);
   }
   const bool has_catalogue = is_among(show.catalogue, router) || is_among(show.wanted_catalogue, router);
+  for (const auto& [id, volume] : volumes) {
+    if (has_catalogue && is_past(show, volume)) kept.insert(volume.production);
+  }
   for (const auto& [name, volume] : newest) {
-    if (has_catalogue || is_among(volume->routers, router)) kept.insert(name);
+    if (is_among(volume->routers, router)) kept.insert(name);
   }
   return kept;
 }

@@ -66,9 +66,14 @@ ShowTime kept_from(const Show& show, const Volume& volume, ShowTime now);
 /// By production, the one that was last heard of.
 std::map<std::string, const Volume*> newest_volumes(const Volumes& volumes);
 
+/// Whether its production has left the show, though one of that name may have been added since.
+bool is_past(const Show& show, const Volume& volume);
+
 /// The productions whose logs that router keeps: those that it holds or is to hold. The log of one that has
 /// left the show is kept by its last routers, and by the catalogue's, with which it moves.
 std::set<std::string> kept_by(const Show& show, const Volumes& volumes, Id router);
+/// Whether it keeps this volume of such a log. The catalogue's routers keep only those that are past.
+bool keeps(const Show& show, const Volume& volume, Id router);
 
 /// Whether the routers that are not among `heard` could have a log of that production that these know nothing
 /// of.

@@ -104,20 +104,31 @@ bool Usher::is_outdated(MonoTime now) const {
 }
 
 /// Nothing is learnt from them, so one that lies stops no production that could air without it.
-bool Usher::is_superseded(MonoTime now) const {
+bool Usher::do_media_peers_agree(MonoTime now, const std::function<bool(Id)>& says_so) const {
   std::set<Role> say_so;
   std::set<Role> deny_it;
   for (const Id peer : media_peers_) {
     const Role role = node_.show().nodes.at(peer).role;
-    const Seating theirs = node_.seatings().known_at(peer, production_->id);
-    if (theirs.era > member_.papers().era &&
-        !std::ranges::is_permutation(theirs.routers, production_->routers)) {
+    if (says_so(peer)) {
       say_so.insert(role);
     } else if (role == Role::kReceiver || node_.link(now, peer).up) {
       deny_it.insert(role);
     }
   }
   return !std::ranges::includes(deny_it, say_so);
+}
+
+bool Usher::is_superseded(MonoTime now) const {
+  return do_media_peers_agree(now, [&](Id peer) {
+    const Seating theirs = node_.seatings().known_at(peer, production_->id);
+    return theirs.era > member_.papers().era &&
+           !std::ranges::is_permutation(theirs.routers, production_->routers);
+  });
+}
+
+bool Usher::is_behind_media_peers(MonoTime now) const {
+  return do_media_peers_agree(
+      now, [&](Id peer) { return node_.link(now, peer).versions.held > node_.show().version; });
 }
 
 std::uint64_t Usher::era_at_media_peers() const {

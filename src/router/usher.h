@@ -53,6 +53,8 @@ class Usher {
   /// All its receivers, or all the gateways that it reaches, know of a later era on other routers. What it
   /// acknowledged now would be lost.
   bool is_superseded(MonoTime now) const;
+  /// All its receivers, or all the gateways that it reaches, hold a later version than this router runs.
+  bool is_behind_media_peers(MonoTime now) const;
   /// The latest of this production's eras that a gateway or a receiver knows of. An order must outrank it.
   std::uint64_t era_at_media_peers() const;
 
@@ -69,6 +71,7 @@ class Usher {
     bool is_disk_stuck = false;
   };
 
+  bool do_media_peers_agree(MonoTime now, const std::function<bool(Id)>& says_so) const;
   bool lacks_two_seats(MonoTime now) const;
   bool is_here(MonoTime now, Id router) const;
   bool may_start(MonoTime now) const;

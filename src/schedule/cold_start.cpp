@@ -49,7 +49,9 @@ bool begin_generation(Ledger& ledger, const Generation& fresh, Rate rate, FrameN
   // Its outputs begin afresh, and the routers that have their earlier rows may be away for long.
   if (volume.previous == kUnknownVolume && ledger.state.outputs.empty())
     ledger.state.log.follows_another_log = true;
-  if (ledger.state.rate != rate) retime(ledger, rate, ledger.state.rate.frame_from(now) - 1);
+  // A longer delay puts `first` among the ticks that have been committed.
+  const FrameNumber numbered_until = std::max(ledger.next, ledger.state.rate.frame_from(now));
+  if (ledger.state.rate != rate) retime(ledger, rate, numbered_until - 1);
   const bool is_far_ahead = ledger.next > first + rate.frames_in(kFurthestAhead);
   if (is_far_ahead) wind_back(ledger, first);
   ledger.begin(fresh, std::max(first, ledger.next));

@@ -3,6 +3,7 @@
 
 #include "fixture.h"
 #include "link/message.h"
+#include "schedule/cold_start.h"
 #include "schedule/retime.h"
 #include "schedule/slots.h"
 #include "show/show.h"
@@ -95,6 +96,19 @@ TEST(Retiming, MovesASalvoAsAWhole) {
             (std::map<FrameNumber, Id>{{0, camera(1)}, {first, camera(7)}, {first + 1, camera(8)}}));
   EXPECT_EQ(cameras_of(kOut2),
             (std::map<FrameNumber, Id>{{0, camera(2)}, {first + 1, camera(8)}, {first + 2, camera(9)}}));
+}
+
+/// A longer delay makes a start's first tick one that has been committed already.
+TEST(Retiming, MakesNoCommittedCutAgain) {
+  Machine machine;
+  const FrameNumber frame = kStart + 9000;
+  for (int turn = 0; turn < 20; ++turn) machine.press("anna", exact(kOut1, 7 + turn % 2, frame + turn));
+  schedule::Ledger ledger{.state = machine.state};
+  ledger.next = frame + 20;
+  schedule::begin_generation(ledger, {.number = 1}, Rate{25}, frame / 2);
+  const Cuts& cuts = ledger.state.outputs.at(kOut1).cuts;
+  EXPECT_LT(cuts.rbegin()->first, ledger.first);
+  EXPECT_EQ(cuts.rbegin()->second.cameras.at(0), camera(8));
 }
 
 TEST(Queues, AreSearchedNoFurtherThanAsked) {

@@ -113,6 +113,32 @@ TEST_F(LogInAMove, OfAPastProductionGoesWithTheCatalogue) {
   EXPECT_THAT(logged(), Optional(cuts));
 }
 
+TEST_F(LogInAMove, OfAProductionThatIsAddedAgainGoesWithTheCatalogue) {
+  cut("early", 2);
+  hold_up_copying(true);
+  apply(file(kRouters, kRouters));
+  apply(file(kNew, kNew, true));
+  studio.world.run_for(25s);
+  EXPECT_THAT(alarms(studio, "a/r4", "seats_differ"), HasSubstr("a past production's as-run log"));
+  hold_up_copying(false);
+  await_move();
+  stop(studio, kRouters);
+  apply(without_old_routers(file(kNew, kNew, true)));
+  EXPECT_THAT(logged(), Optional(cuts));
+}
+
+TEST_F(LogInAMove, OfAProductionThatIsAddedAgainIsCopiedByTheCatalogueUpToItsRemoval) {
+  cut("early", 2);
+  apply(file(kRouters, kRouters));
+  apply(file(kRouters, kNew, true));
+  studio.world.run_for(3s);
+  cut("early", 3);
+  studio.world.run_for(1min);
+  const AsRunQuery annas{{.operators = {"anna"}}};
+  EXPECT_EQ(studio.cluster.disk(id_of("a/r4")).contents.log.read(annas).entries.size(), 1);
+  EXPECT_THAT(logged(), Optional(cuts));
+}
+
 TEST_F(LogInAMove, OfAPastProductionIsMissedIfItsRoutersLeaveBeforeItIsCopied) {
   cut("early", 2);
   hold_up_copying(true);

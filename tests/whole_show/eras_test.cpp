@@ -467,6 +467,23 @@ TEST_F(ErasWithSpares, TheLogStaysInDoubtIfRoutersThatWereOrderedAwayAllReturnEm
   EXPECT_TRUE(studio.as_run(studio.leaving_in(-1min), 100));
 }
 
+TEST_F(ErasWithSpares, AnOrderThatIsRepeatedBeginsOneEra) {
+  stop(studio, {"a/r1", "a/r2"});
+  ASSERT_EQ(order_away().result, ApplyResult::kApplied);
+  studio.world.run_for(8s);
+  for (int repeat = 0; repeat < 4000; ++repeat) {
+    studio.desk().post([this](MonoTime now) {
+      for (const char* router : {"a/r3", "a/r4", "a/r5", "a/r6"})
+        studio.desk().send(now, id_of(router), Topic::kWatch, ViewRequest{kHome, StartOrder{}});
+    });
+    studio.world.run_for(1ms);
+  }
+  start(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(70s);
+  expect_all_kept();
+  EXPECT_TRUE(studio.as_run(0, 100));
+}
+
 TEST_F(ErasWithSpares, AFileThatNamesThreeOtherRoutersIsNoFirstStart) {
   for (const char* name : {"final", "home"}) apply_text(studio, renamed(name), Insistence::kForce);
   give_work();

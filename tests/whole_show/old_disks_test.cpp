@@ -156,6 +156,73 @@ TEST_F(OldDisks, OfTwoRoutersWaitForASilentDeskOrAnOrder) {
   EXPECT_TRUE(studio.view().live);
 }
 
+/// The show has no b/desk, and only the production's routers run.
+class DisksFromBeforeADesk : public OldDisks {
+ protected:
+  DisksFromBeforeADesk() {
+    std::string text = on(kRouters, kRouters);
+    const std::size_t desk = text.rfind("[[hub.desk]]");
+    text.erase(desk, text.find("[[production]]") - desk);
+    EXPECT_EQ(apply_text(studio, text).result, ApplyResult::kApplied);
+    studio.world.run_for(20s);
+    stop(studio, {"a/r4", "b/r1", "b/r2", "b/r3"});
+  }
+
+  void add_desk_and_work() {
+    ASSERT_EQ(apply_text(studio, on(kRouters, kRouters), Insistence::kAsk, "a/r2").result,
+              ApplyResult::kApplied);
+    studio.cluster.disk(id_of("b/desk"))
+        .contents.records.put(std::string(kVersionRecord),
+                              encode(*machine_of(studio, "a/r2").node()->version()));
+    start(studio, {"b/desk"});
+    studio.world.run_for(3s);
+    work_in_b();
+  }
+  /// Only a/r2 is left with the work, and it stays off.
+  void start_on_two() {
+    stop(studio, {"a/r3"});
+    snapshot({"a/r1"});
+    add_desk_and_work();
+    stop(studio, {"a/r1", "a/r2"});
+    put_back({"a/r1"});
+    start(studio, {"a/r1", "a/r3"});
+  }
+  void expect_wait_for_the_third() {
+    studio.world.run_for(15s);
+    EXPECT_FALSE(studio.view().live);
+    EXPECT_THAT(alarms(studio, "a/r1", "start_needs_order"), HasSubstr("order a start"));
+    start(studio, {"a/r2"});
+    studio.world.run_for(15s);
+    expect_work_kept();
+  }
+  void read_slowly(Duration takes) {
+    for (const std::string& router : kRouters) studio.cluster.slow_readers[id_of(router)] = takes;
+  }
+};
+
+TEST_F(DisksFromBeforeADesk, WaitForTheVersionThatAnotherDeskHas) {
+  start_on_two();
+  read_slowly(8s);
+  expect_wait_for_the_third();
+}
+
+TEST_F(DisksFromBeforeADesk, WaitForAVersionThatOnlyTheVenueAndTheReceiverHave) {
+  stop(studio, {"a/desk"});
+  start_on_two();
+  start(studio, {"a/desk"});
+  expect_wait_for_the_third();
+}
+
+TEST_F(DisksFromBeforeADesk, OfAllThreeRoutersAskItOnceTheyHaveTheVersion) {
+  snapshot(kRouters);
+  add_desk_and_work();
+  stop(studio, kRouters);
+  put_back(kRouters);
+  read_slowly(1300ms);
+  start(studio, kRouters);
+  expect_wait("A desk has answered commands");
+}
+
 TEST_F(OldDisks, OfAllThreeNeedOneOrder) {
   roll_back_all();
   start(studio, kRouters);

@@ -23,6 +23,11 @@ EraAsker::EraAsker(Node& node, Records& records, schedule::Member& member, const
       ask_at_(now),
       doubted_since_(now) {
   recall_era(records, production, member);
+  era_ = member.papers().era;
+}
+
+void EraAsker::note_era(MonoTime now) {
+  if (std::exchange(era_, member_.papers().era) != member_.papers().era) era_since_ = now;
 }
 
 void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
@@ -38,6 +43,9 @@ void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
 void EraAsker::order(MonoTime now, Id survivor) {
   // Its tickets are good, so it needs no catalogue.
   if (schedule::needs_only_consent(member_.doubt())) return member_.give_order();
+  // The order that called a new era is still repeated, and the node's show has the old seats for a moment.
+  note_era(now);
+  if (member_.ledger().generation.era < era_ && now < era_since_ + kDoubtSettles) return;
   const bool is_superseded = member_.votes() && usher_.is_superseded(now);
   if (!needs_order(now) && !is_superseded) return;
   to_outrank_ = is_superseded || usher_.is_outdated(now) ? usher_.era_at_media_peers() : 0;
@@ -60,6 +68,7 @@ bool EraAsker::needs_order(MonoTime now) const {
 bool EraAsker::hears_catalogue(MonoTime now) const { return heard_at_ > now - 1s; }
 
 MonoTime EraAsker::poll(MonoTime now) {
+  note_era(now);
   if (!member_.needs_order()) doubted_since_ = now;
   if (usher_.is_running(now) && !member_.needs_order() &&
       (to_outrank_ <= member_.papers().era || now >= ordered_until_)) {

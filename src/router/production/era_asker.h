@@ -22,6 +22,8 @@ class EraAsker {
   bool hears_catalogue(MonoTime now) const;
 
  private:
+  void note_era(MonoTime now);
+
   Node& node_;
   Records& records_;
   schedule::Member& member_;
@@ -30,6 +32,8 @@ class EraAsker {
   MonoTime ask_at_;
   MonoTime heard_at_ = MonoTime::min();
   MonoTime doubted_since_;  ///< Or since an era was last called for.
+  std::uint64_t era_ = 0;   ///< The latest that the member had heard of when last looked at.
+  MonoTime era_since_ = MonoTime::min();
   MonoTime ordered_until_ = MonoTime::min();
   std::uint64_t ordered_in_ = 0;  ///< The order is spent once there is a later era.
   Id survivor_{};                 ///< As in StartOrder.

@@ -88,7 +88,7 @@ void ProductionMember::on_show(MonoTime now) {
     cold_takes_.take_place(place);
     fallbacks_.take_place(place);
   }
-  witnesses_.on_show();
+  witnesses_.on_show(now);
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
   adopter_.on_show(now);
@@ -197,6 +197,11 @@ std::string ProductionMember::explain_order(MonoTime now) const {
         "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
         "switches. Start that router and the others on their own disks, or order a start from what is left.",
         leaver->name);
+  } else if (member_.doubt() == schedule::Doubt::kDeskMissing && witnesses_.silent(now).empty()) {
+    text =
+        "Only two of its routers are here, and they lack a later version of the show, which may name a desk "
+        "that has acknowledged more commands. Start the third router, or order a start from what these two "
+        "hold.";
   } else if (member_.doubt() == schedule::Doubt::kDeskMissing) {
     text = fmt::format(
         "Only two of its routers are here, and without {} they cannot tell whether they have every "

@@ -83,7 +83,7 @@ class ProductionMember {
   bool is_calm_ = false;
   Usher usher_{node_, member_, node_.show().rate, Attention::kActive, began_};
   EraAsker era_asker_{node_, store_, member_, usher_, id_, began_};
-  Witnesses witnesses_{node_, member_, usher_, id_, began_};
+  Witnesses witnesses_{node_, member_, usher_, id_};
   Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;

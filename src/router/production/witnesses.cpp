@@ -16,10 +16,10 @@ constexpr Duration kSureAfter = 2s;
 
 }  // namespace
 
-void Witnesses::on_show() {
+void Witnesses::on_show(MonoTime now) {
   std::map<Id, Desk> desks;
   for (const auto& [id, node] : node_.show().nodes) {
-    if (node.role == Role::kDesk) desks[id] = desks_[id];
+    if (node.role == Role::kDesk) desks[id] = desks_.try_emplace(id, Desk{now}).first->second;
   }
   desks_ = std::move(desks);
   list_answered();
@@ -56,6 +56,17 @@ void Witnesses::hear(MonoTime now, Id from, const schedule::Testimony& testimony
   if (!may_be_a_rivals) node_.seatings().learn(id_, seating);
 }
 
+bool Witnesses::is_stopped(MonoTime now) const {
+  return usher_.ran_at() < now - kStoppedAfter - 2 * node_.show().rate.period();
+}
+
+bool Witnesses::lacks_a_version(MonoTime now) const {
+  const auto is_ahead = [&](const auto& desk) {
+    return node_.link(now, desk.first).versions.held > node_.show().version;
+  };
+  return is_stopped(now) && (std::ranges::any_of(desks_, is_ahead) || usher_.is_behind_media_peers(now));
+}
+
 bool Witnesses::has_spoken(MonoTime now, const Desk& desk) const {
   return desk.asked_at > std::max(usher_.ran_at(), now - kWordLasts);
 }
@@ -73,7 +84,7 @@ bool Witnesses::is_given_up(MonoTime now, const Desk& desk) const {
 std::vector<Id> Witnesses::poll(MonoTime now) {
   if (now < ask_at_) return {};
   ask_at_ = now + kAskEvery;
-  const bool is_stopped = usher_.ran_at() < now - kStoppedAfter - 2 * node_.show().rate.period();
+  lacks_version_since_ = lacks_a_version(now) ? std::min(lacks_version_since_, now) : kNever;
   std::vector<Id> let_down;
   for (auto& [id, desk] : desks_) {
     desk.in_reach_since = node_.link(now, id).up ? std::min(desk.in_reach_since, now) : kNever;
@@ -87,7 +98,7 @@ std::vector<Id> Witnesses::poll(MonoTime now) {
         inquiry.correction->lineage = member_.ledger().lineage();
       }
     }
-    if (is_stopped || (desk.in_reach_since != kNever && (inquiry.correction || is_unsettled)))
+    if (is_stopped(now) || (desk.in_reach_since != kNever && (inquiry.correction || is_unsettled)))
       node_.call(now, id, Topic::kInquiry, inquiry);
   }
   return let_down;
@@ -100,8 +111,12 @@ schedule::DesksWord Witnesses::word(MonoTime now) const {
     if (has_spoken(now, desk)) continue;
     word.is_whole = false;
     const MonoTime since =
-        desk.in_reach_since == kNever ? began_ : std::max(desk.in_reach_since, usher_.ran_at());
+        desk.in_reach_since == kNever ? desk.listed_since : std::max(desk.in_reach_since, usher_.ran_at());
     word.is_awaited |= now < since + kWaitForDesk;
+  }
+  if (lacks_a_version(now)) {
+    word.is_whole = false;
+    word.is_awaited |= now - kWaitForDesk < lacks_version_since_;
   }
   return word;
 }

@@ -9,10 +9,10 @@ namespace framelock {
 /// once when a desk comes into reach.
 class Witnesses {
  public:
-  Witnesses(Node& node, const schedule::Member& member, const Usher& usher, Id production, MonoTime now)
-      : node_(node), member_(member), usher_(usher), id_(production), began_(now) {}
+  Witnesses(Node& node, const schedule::Member& member, const Usher& usher, Id production)
+      : node_(node), member_(member), usher_(usher), id_(production) {}
 
-  void on_show();
+  void on_show(MonoTime now);
   void hear(MonoTime now, Id from, const schedule::Testimony& testimony);
   /// Returns the desks that have just been found to have answers which the running schedule lacks, unless an
   /// order knowingly gave those up.
@@ -25,6 +25,7 @@ class Witnesses {
 
  private:
   struct Desk {
+    MonoTime listed_since;
     Seating seating;
     schedule::Milestone answered;
     MonoTime known_since;  ///< When it first named that milestone.
@@ -33,6 +34,9 @@ class Witnesses {
     MonoTime in_reach_since = kNever;
   };
 
+  bool is_stopped(MonoTime now) const;
+  /// The schedule is stopped, and the show has a later version, which may name more desks.
+  bool lacks_a_version(MonoTime now) const;
   bool has_spoken(MonoTime now, const Desk& desk) const;
   bool is_given_up(MonoTime now, const Desk& desk) const;
   void list_answered();
@@ -41,7 +45,7 @@ class Witnesses {
   const schedule::Member& member_;
   const Usher& usher_;
   Id id_;
-  MonoTime began_;
+  MonoTime lacks_version_since_ = kNever;
   MonoTime ask_at_ = MonoTime::min();
   std::map<Id, Desk> desks_;
   std::vector<schedule::Milestone> answered_;
