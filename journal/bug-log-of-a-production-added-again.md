@@ -8,6 +8,6 @@
 
 **Fix.** A volume is past if its era is from before the production's last addition. The catalogue's routers keep such volumes, and its seats wait for them.
 
-**Tests.** `LogInAMove.OfAProductionThatIsAddedAgain*`, `move_leaves_the_log_of_a_production_added_again`.
+**Tests.** `LogInAMove.OfAProductionThatIsAddedAgain*`. They replace the case on real processes, which passed with the fix, but took 165 s.
 
 **Cost.** The catalogue's routers hold those rows until they expire.

@@ -9,7 +9,7 @@ so a repeat called a second era. The first never ran, and nothing could show tha
 
 **Fix.** A router takes no order for 3 s after it hears of an era that it has yet to start. A router with a seat already waited so.
 
-**Tests.** `ErasWithSpares.AnOrderThatIsRepeatedBeginsOneEra`, `forced_move_leaves_the_log_in_doubt_for_good`.
+**Tests.** `ErasWithSpares.AnOrderThatIsRepeatedBeginsOneEra`. It replaces the case on real processes, which was a race among 30 productions, and passed with the fix.
 
 **Cost.** An order that is really needed in those 3 s is obeyed at the desk's next repeat after them.
 

@@ -9,6 +9,6 @@
 **Fix.** The desks' word is not whole while a desk holds a later version, or all the production's receivers, or all its gateways in reach. This is step 17 of [the argument](../docs/schedule-safety.md).
 A desk that a version adds is waited for from then, and not from the router's start. That also mends a start of three routers on such disks.
 
-**Tests.** `DisksFromBeforeADesk.*`, which all failed before, and two mutants. `one_snapshot_loses_a_new_desks_takes` is a race, and came out right four times in four even before the fix.
+**Tests.** `DisksFromBeforeADesk.*`, which all failed before, and two mutants. They replace the case on real processes, which was a race: it came out right four times in four even before the fix.
 
 **Cost.** Two routers that cannot get or read the later version need the third, or an order. Three wait up to 3 s longer if they are a version behind.

@@ -30,8 +30,9 @@ class AsRunDisk {
 
   virtual void read(AsRunQuery query, std::function<void(AsRunPage)> done) = 0;
   virtual void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) = 0;
-  /// Moves the volume's rows that are dated ahead to their places before the wind-back.
-  virtual void refile(VolumeId volume, WindBack wind_back) = 0;
+  /// Moves the volume's rows that are dated ahead to their places before the wind-back, as `refile_rows`
+  /// does.
+  virtual void refile(VolumeId volume, WindBack wind_back, VolumeId previous) = 0;
   /// Notes that the day has cuts which release 1.0.0 stored.
   virtual void mark_inherited(ShowTime day) = 0;
   /// Deletes the oldest day that may go and is not `spared`, if all of it is before this time. `done` is

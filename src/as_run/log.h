@@ -60,6 +60,7 @@ class AsRunLog {
   void learn_from(const LogIndex& index);
   void review();
   void review_eras(const Production& production, const VolumeHead& own);
+  void review_wind_backs(VolumeId own);
   void log_leftovers();
   std::map<VolumeId, bool> left_volumes() const;
   void end_left_volumes();

@@ -44,7 +44,7 @@ void AsRunLog::review() {
     if (const auto& back = volume.head.wind_back;
         back && held != nullptr &&
         std::ranges::any_of(*held, [&](const RowRun& run) { return run.last_time >= back->to; }))
-      disk_.refile(id, *back);
+      disk_.refile(id, *back, volume.head.previous);
 
     const Production* production = lookup_named(show_->productions, volume.production);
     Followed* own = production != nullptr ? lookup(followed_, production->id) : nullptr;
@@ -57,7 +57,9 @@ void AsRunLog::review() {
     volumes_.learn(settled);
   }
   for (const auto& [id, followed] : followed_) {
-    if (followed.is_joined) review_eras(show_->productions.at(id), followed.follower.head());
+    if (!followed.is_joined) continue;
+    review_eras(show_->productions.at(id), followed.follower.head());
+    if (peers_.have_all_been_asked()) review_wind_backs(followed.follower.head().id);
   }
   log_leftovers();
 }
@@ -94,6 +96,22 @@ void AsRunLog::review_eras(const Production& production, const VolumeHead& own) 
                          head.era / first_era(1) == next->era / first_era(1) &&
                          std::ranges::any_of(its, began_before);
     volumes_.learn(Volume{.head = {.id = head.id, .wind_back = back}});
+  }
+}
+
+/// A schedule winds back only the last few volumes, which it remembers. Those before them get their places
+/// here, in steps that are coarse enough for routers whose counts differ to agree.
+void AsRunLog::review_wind_backs(VolumeId own) {
+  const Volume* later = lookup(volumes_.all(), own);
+  // What peers have told could form a loop.
+  for (std::size_t left = volumes_.all().size(); later != nullptr && left > 0; --left) {
+    const Volume* volume = lookup(volumes_.all(), later->head.previous);
+    const std::optional<WindBack> back = std::exchange(later, volume)->head.wind_back;
+    if (volume == nullptr || !back || back->is_superseded) continue;
+    const VolumeHead& head = volume->head;
+    if ((head.wind_back ? head.wind_back->to : head.until) <= back->to) continue;
+    const Duration room = std::chrono::ceil<std::chrono::milliseconds>(Duration(head.rows + 1));
+    volumes_.learn(Volume{.head = {.id = head.id, .wind_back = WindBack{back->to, back->filed_at - room}}});
   }
 }
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kHalfAPulse = 500ms;
 /// However quickly routers come back, those that died within one pulse of each other were out together.
 constexpr Duration kLeastOutage = 2 * kHalfAPulse;
+/// A router misses a peer far sooner than this.
+constexpr Duration kMissedWithin = 5s;
 
 bool shares_a_production(const Fact& one, const Fact& other) {
   return one.subject != other.subject && std::ranges::any_of(one.context.teams, [&](const Team& team) {
@@ -29,6 +31,30 @@ Fact from_last_word(Fact outage, const Facts& facts) {
       outage.start = std::max(outage.start, fact->end);
   }
   outage.end = std::max(outage.end, outage.start + kLeastOutage);
+  return outage;
+}
+
+/// The note may be from a disk that was put back. A peer that ran all the while saw when the router stopped.
+Fact from_peers_word(Fact outage, const std::map<Id, Facts>& by_witness) {
+  const auto is_peer = [&](const Fact& fact) {
+    return std::ranges::any_of(outage.context.teams, [&](const Team& team) {
+      return std::ranges::count(team.members, fact.witness) > 0;
+    });
+  };
+  const auto is_restart = [&](const FactPtr& fact) {
+    return (fact->kind == kNodeStarted || fact->kind == kNodeCrashed) && fact->start > outage.start &&
+           fact->start < outage.end + kMissedWithin;
+  };
+  ShowTime missed = ShowTime::max();
+  for (const auto& [witness, facts] : by_witness) {
+    if (!is_peer(*facts.front()) || std::ranges::any_of(facts, is_restart)) continue;
+    for (const FactPtr& fact : facts) {
+      if (fact->kind == "peer_down" && fact->subject == outage.subject &&
+          fact->end > outage.end - kMissedWithin)
+        missed = std::min(missed, fact->start);
+    }
+  }
+  if (missed < outage.end && missed > outage.start + kMissedWithin) outage.start = missed;
   return outage;
 }
 
@@ -59,7 +85,8 @@ Facts shared_outages(const Facts& facts, std::string_view kind) {
   for (const FactPtr& fact : facts) by_witness[fact->id.node].push_back(fact);
   std::vector<Fact> outages;
   for (const FactPtr& fact : facts) {
-    if (fact->kind == kind) outages.push_back(from_last_word(*fact, by_witness[fact->id.node]));
+    if (fact->kind == kind)
+      outages.push_back(from_peers_word(from_last_word(*fact, by_witness.at(fact->id.node)), by_witness));
   }
   Facts shared;
   for (const Fact& outage : outages) {

@@ -5,6 +5,7 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "as_run/refiling.h"
 #include "io/descriptor.h"
 #include "show/private_file.h"
 #include "show/show.h"
@@ -189,7 +190,7 @@ std::vector<AsRun> AsRunFolder::read_range(const RowRange& range) {
 }
 
 /// A row is added in its new place before it leaves the old, so a power cut at worst leaves it in both.
-void AsRunFolder::refile(VolumeId volume, const WindBack& wind_back) {
+void AsRunFolder::refile(VolumeId volume, const WindBack& wind_back, VolumeId previous) {
   for (;;) {
     std::vector<AsRun> rows = read_range(RowRange{volume, 1, kForever});
     std::erase_if(rows, [&](const AsRun& row) {
@@ -199,7 +200,7 @@ void AsRunFolder::refile(VolumeId volume, const WindBack& wind_back) {
     const AsRunPlace first = rows.back().place();
     const AsRunPlace last = rows.front().place();
     const ShowTime day = day_of(first.first);
-    for (AsRun& row : rows) row.file_before(wind_back);
+    refile_rows(rows, wind_back, previous, std::bind_front(&AsRunFolder::read_range, this));
     add(std::move(rows));
     use(day, [&](AsRunDay& file) {
       file.remove(volume, first, last);

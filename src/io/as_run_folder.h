@@ -24,7 +24,7 @@ class AsRunFolder {
   void add(std::vector<AsRun> entries);
   AsRunPage read(const AsRunQuery& query);
   std::vector<AsRun> read_range(const RowRange& range);
-  void refile(VolumeId volume, const WindBack& wind_back);
+  void refile(VolumeId volume, const WindBack& wind_back, VolumeId previous = {});
   void mark_inherited(ShowTime day);
   Holdings expire_a_day(ShowTime before, Inherited inherited, const std::set<ShowTime>& spared = {});
 

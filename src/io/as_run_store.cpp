@@ -41,10 +41,10 @@ void AsRunStore::read_range(RowRange range, std::function<void(std::vector<AsRun
   post_read([this, range, done = std::move(done)] { done(folder_.read_range(range)); });
 }
 
-void AsRunStore::refile(VolumeId volume, WindBack wind_back) {
+void AsRunStore::refile(VolumeId volume, WindBack wind_back, VolumeId previous) {
   post_read([=, this] {
     require_room();
-    folder_.refile(volume, wind_back);
+    folder_.refile(volume, wind_back, previous);
   });
 }
 

@@ -28,4 +28,9 @@ void PulseFile::write(ShowTime now) const {
   checked(pwrite(file.get(), &pulse, sizeof pulse, 0), path_);
 }
 
+void PulseFile::remove() const {
+  std::error_code ignored;  // The store raises the alarm for a disk that fails.
+  std::filesystem::remove(path_, ignored);
+}
+
 }  // namespace framelock

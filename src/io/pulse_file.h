@@ -16,6 +16,7 @@ class PulseFile {
   std::optional<ShowTime> read() const;
   /// Returns once it is on the disk. It is written in place, so a full disk takes it too. Throws if it fails.
   void write(ShowTime now) const;
+  void remove() const;
 
  private:
   std::filesystem::path path_;

@@ -8,6 +8,7 @@
 #include "io/copy_marker.h"
 #include "io/cores.h"
 #include "io/priority.h"
+#include "io/pulse_file.h"
 #include "show/read_failure.h"
 
 namespace framelock {
@@ -66,6 +67,8 @@ void SqliteStore::look_for_marker() {
   const std::optional<Buffer> marker = records_.get(kMarkerRecord);
   if (!marker || has_marker(path_.parent_path(), *marker)) return;
   spdlog::warn("{} is a copy of a store, or has been restored from one", path_.parent_path().string());
+  // The router may have run on long after the copy was made.
+  PulseFile(path_.parent_path()).remove();
   for (auto& [production, stored] : contents_) stored.is_copy = true;
   for (const std::string& name : records_.names(kOriginalsRecords)) SqliteStore::put(name, std::nullopt, {});
   rewrite_ = true;

@@ -58,6 +58,21 @@ std::optional<FrameNumber> first_tick(std::vector<Offer> offers, Rate rate) {
   return offers[1].closing + 1;
 }
 
+/// The last generation may have aired cuts past its saved ticks, and a longer delay puts them ahead of
+/// `first` again. At another rate they would be made and logged on other frames, so the start goes past them.
+FrameNumber past_aired_cuts(const Founding::Scene& scene, const ScheduleState& before, FrameNumber first) {
+  const Rate rate = scene.setup.rate;
+  if (before.rate == rate) return first;
+  const FrameNumber captured =
+      before.rate.frame_at(rate.capture(first) + scene.conditions.production.longest_delay());
+  for (const auto& [id, output] : before.outputs) {
+    const auto later = output.cuts.upper_bound(captured);
+    if (later != output.cuts.begin())
+      first = std::max(first, rate.frame_from(before.rate.capture(std::prev(later)->first + 1)));
+  }
+  return first;
+}
+
 Generation next_generation(const Founding::Scene& scene, std::span<const Offer> offers) {
   std::uint64_t highest = scene.mine.note.generation;
   for (const Offer& offer : offers)
@@ -309,7 +324,8 @@ Founding::Opening Founding::open(const Scene& scene, const Plan& plan, const Gen
       may_be_ahead_elsewhere(scene, offers))
     return {.doubt = Doubt::kDeskMissing};
   Opening opening{before};
-  const bool is_wound_back = begin_generation(opening.ledger, fresh, scene.setup.rate, first);
+  const bool is_wound_back =
+      begin_generation(opening.ledger, fresh, scene.setup.rate, past_aired_cuts(scene, before.state, first));
   if (plan.right == Plan::Right::kEra) {
     seat_anew(opening.ledger, plan.gathering, *era_);
     opening.doubt = doubt_of_migrated(scene, offers, is_wound_back);

@@ -187,6 +187,22 @@ TEST_F(AsRunFolderTest, RowsThatAreDatedAheadAreFiledBeforeTheWindBackInTheirOrd
   for (int hour = 0; hour < 3 * 24; ++hour) folder->scrub();
 }
 
+TEST_F(AsRunFolderTest, ACutThatTwoVolumesNumberedIsListedOnceWhicheverIsRefiledFirst) {
+  const WindBack second{kMidnight, kMidnight - 1ms};
+  const WindBack first{kMidnight, kMidnight - 2ms};
+  std::vector<AsRun> rows;
+  for (int cut = 0; cut < 2500; ++cut) rows.push_back(cut_at(kMidnight + 2h + cut * 1s));
+  add(numbered({rows.begin(), rows.end() - 100}, 1));
+  add(numbered({rows.begin() + 100, rows.end() - 50}, 2));
+  add(numbered({rows.end() - 120, rows.end()}, 3));
+  folder->refile(VolumeId{2}, second, VolumeId{1});
+  folder->refile(VolumeId{1}, first);
+  folder->refile(VolumeId{3}, {kMidnight, kMidnight - 500us}, VolumeId{2});
+  const std::vector<AsRun> filed = read();
+  ASSERT_EQ(filed.size(), rows.size());
+  for (std::size_t at = 0; at < rows.size(); ++at) ASSERT_EQ(filed[at].frame(), rows[at].frame()) << at;
+}
+
 TEST_F(AsRunFolderTest, ASalvoThatIsDatedAheadIsFiledWholeThoughAPageEndsWithinIt) {
   std::vector<AsRun> rows;
   for (int salvo = 0; salvo < 700; ++salvo) {

@@ -1,5 +1,7 @@
 #include "sim/show/disk.h"
 
+#include "as_run/refiling.h"
+
 namespace framelock::sim {
 namespace {
 
@@ -70,13 +72,12 @@ std::vector<AsRun> Disk::remove(const std::function<bool(const AsRun&)>& is_to_g
   return gone;
 }
 
-void Disk::refile(VolumeId volume, WindBack wind_back) {
+void Disk::refile(VolumeId volume, WindBack wind_back, VolumeId previous) {
   if (holds_up_log || full > 0) return;
-  for (AsRun& row :
-       remove([&](const AsRun& row) { return row.volume == volume && row.is_ahead_of(wind_back); })) {
-    row.file_before(wind_back);
-    contents.log.add(std::move(row));
-  }
+  std::vector<AsRun> rows =
+      remove([&](const AsRun& row) { return row.volume == volume && row.is_ahead_of(wind_back); });
+  refile_rows(rows, wind_back, previous, std::bind_front(&MemoryLog::read_range, &contents.log));
+  for (AsRun& row : rows) contents.log.add(std::move(row));
 }
 
 void Disk::mark_inherited(ShowTime day) {

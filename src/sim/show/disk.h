@@ -34,7 +34,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
   void add(std::vector<AsRun> entries, std::function<void()> done) override;
   void read(AsRunQuery query, std::function<void(AsRunPage)> done) override;
   void read_range(RowRange range, std::function<void(std::vector<AsRun>)> done) override;
-  void refile(VolumeId volume, WindBack wind_back) override;
+  void refile(VolumeId volume, WindBack wind_back, VolumeId previous) override;
   void mark_inherited(ShowTime day) override;
   void expire_a_day(ShowTime before, Inherited inherited, std::set<ShowTime> spared,
                     std::function<void(Holdings)> done) override;
