@@ -39,15 +39,15 @@ NodeRemoved::NodeRemoved(std::uint64_t by)
     : InputError(fmt::format("version {} of the show has dropped this node", by)), version(by) {}
 
 Version fetch_version(const Address& router, const BundleFile& bundle, Duration patience) {
-  return fetch_version({router}, bundle, patience, 0, {});
+  return fetch_version({router}, {.bind = {.v6 = router.v6}}, bundle, patience, 0, {});
 }
 
-Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience,
-                      std::uint64_t known, const std::stop_token& stop) {
+Version fetch_version(std::vector<Address> routers, const Endpoint& way_out, const BundleFile& bundle,
+                      Duration patience, std::uint64_t known, const std::stop_token& stop) {
   Session session = 0;
   std::memcpy(&session, draw_secret().data(), sizeof session);
   JoinClient client(bundle.node, bundle.bundle, session, known);
-  const UdpSocket socket(Address{.v6 = routers.front().v6}, {.gro = false});
+  const UdpSocket socket(way_out.bind, {.interface = way_out.interface, .gro = false});
   ReceiveSpace space;
   for (MonoTime heard = real_platform().now();
        real_platform().now() - heard < patience && !stop.stop_requested();) {

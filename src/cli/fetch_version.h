@@ -4,6 +4,7 @@
 
 #include "show/bundle_file.h"
 #include "show/input_error.h"
+#include "show/show.h"
 #include "show/version.h"
 
 namespace framelock {
@@ -18,7 +19,8 @@ struct NodeRemoved : InputError {
 /// or if the version is not one that the bundle's key has signed.
 Version fetch_version(const Address& router, const BundleFile& bundle, Duration patience);
 /// Likewise, from the first of these that has a newer version than `known`. They are all IPv4, or all IPv6.
-Version fetch_version(std::vector<Address> routers, const BundleFile& bundle, Duration patience,
-                      std::uint64_t known, const std::stop_token& stop);
+/// It asks from the address and interface of `way_out`.
+Version fetch_version(std::vector<Address> routers, const Endpoint& way_out, const BundleFile& bundle,
+                      Duration patience, std::uint64_t known, const std::stop_token& stop);
 
 }  // namespace framelock

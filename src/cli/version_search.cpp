@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/fetch_version.h"
+#include "io/interfaces.h"
 #include "node/versions.h"
 #include "show/address_kind.h"
 #include "show/setting.h"
@@ -24,6 +25,16 @@ bool may_reach(const NodeConfig& self, const NodeConfig& router, std::size_t pat
   const Address& address = router.paths[path].address;
   return !is_stand_in(address) && (path != kLan || router.site == self.site ||
                                    address.ip_string() == router.paths.back().address.ip_string());
+}
+
+/// The node's own end of the path, with any port. A version that is out of date may lack the path, or give it
+/// an address that the machine no longer has.
+Endpoint way_out(const NodeConfig& self, std::size_t path, bool v6) {
+  if (path >= self.paths.size() || self.paths[path].bind.v6 != v6) return {.bind = {.v6 = v6}};
+  Endpoint end = self.paths[path];
+  end.bind.port = 0;
+  if (!is_loopback(end.bind) && interface_with(end.bind).empty()) end.bind = {.v6 = v6};
+  return end;
 }
 
 /// Its copy was edited from the version that lacks it, and adds it again.
@@ -62,7 +73,7 @@ void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
 }
 
 /// One path at a time. With no version, it is one router at a time, since those that have none answer too.
-std::vector<Address> VersionSearch::next_addresses() {
+std::pair<std::vector<Address>, std::size_t> VersionSearch::next_addresses() {
   std::map<std::tuple<std::size_t, bool, Id>, std::vector<Address>> groups;
   for (const ShowPtr& show : {show_.show(), show_.own_file().show()}) {
     if (!show) continue;
@@ -77,21 +88,25 @@ std::vector<Address> VersionSearch::next_addresses() {
     }
   }
   if (groups.empty()) return {};
-  return std::next(groups.begin(), static_cast<std::ptrdiff_t>(turns_++ % groups.size()))->second;
+  const auto& [key, routers] =
+      *std::next(groups.begin(), static_cast<std::ptrdiff_t>(turns_++ % groups.size()));
+  return {routers, std::get<0>(key)};
 }
 
 void VersionSearch::ask(std::uint64_t known, const ShowIdentity& identity) try {
-  const std::vector<Address> routers = next_addresses();
+  const auto [routers, path] = next_addresses();
   if (routers.empty()) return;
+  const Endpoint from = way_out(show_.self(), path, routers.front().v6);
   BundleFile bundle;
   bundle.bundle = node_.keyring().bundle();
   bundle.node = show_.self().id;
   bundle.show = identity;
   is_asking_ = true;
-  asker_ = std::jthread([this, routers, known, bundle](const std::stop_token& stop) {
+  asker_ = std::jthread([this, routers, from, known, bundle](const std::stop_token& stop) {
     try {
       Parts parts;
-      const VersionListing listing = take_apart(fetch_version(routers, bundle, 600ms, known, stop), parts);
+      const VersionListing listing =
+          take_apart(fetch_version(routers, from, bundle, 600ms, known, stop), parts);
       node_.post(
           [&node = node_, listing, parts](MonoTime now) { node.versions().offer(now, listing, parts); });
     } catch (const NodeRemoved& removal) {

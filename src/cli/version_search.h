@@ -26,7 +26,8 @@ class VersionSearch {
     std::atomic<int> peers = 0;  ///< But for routers.
   };
 
-  std::vector<Address> next_addresses();
+  /// Routers' addresses, and the path that they are on.
+  std::pair<std::vector<Address>, std::size_t> next_addresses();
   void ask(std::uint64_t known, const ShowIdentity& identity);
 
   NodeShow& show_;

@@ -8,8 +8,9 @@
 namespace framelock {
 namespace {
 
-constexpr std::array kFromAVenue{Topic::kSourceStatus, Topic::kStatus,       Topic::kFacts, Topic::kHistory,
-                                 Topic::kPart,         Topic::kTallyRequest, Topic::kReach};
+constexpr std::array kFromAVenue{Topic::kSourceStatus, Topic::kStatus,         Topic::kFacts, Topic::kHistory,
+                                 Topic::kPart,         Topic::kTallyRequest,   Topic::kReach, Topic::kApply,
+                                 Topic::kFounding,     Topic::kAdoptionRequest};
 
 /// Takes its length from the first byte.
 Bytes take_piece(Bytes& input) {

@@ -84,6 +84,8 @@ class Relay:
                     continue
                 front, owner = owners[descriptor]
                 packet, source, arrived = receive(front)
+                if (self._node_at.get(source[0]), source[1]) not in self._fronts:
+                    continue  # As a firewall would. A router asks whether it was removed from a port of the moment.
                 route = routes.get((source, descriptor))
                 if route is None:
                     route = routes[source, descriptor] = self._route(source, *owner)
