@@ -33,6 +33,7 @@ struct Pins {
   std::map<Id, int> spare_ports;  ///< Of each node that has any.
   std::map<Id, Id> hubs;          ///< The home hub of each production that names none.
   std::map<Id, KeyId> departed;   ///< The nodes that files have removed, so that each can still be told so.
+  std::map<Id, std::uint32_t> removals;  ///< As in Output, for each that has ever been removed.
 
   bool operator==(const Pins&) const = default;
 };

@@ -181,9 +181,10 @@ struct Output {
   bool is_on_air = false;  ///< Viewers see it, so what it shows has tally.
   std::vector<HandOff> hand_offs;
   std::vector<RecorderConfig> recorders;
-  Id leader{};                ///< The output with whose picture its own is cut, if any.
-  std::vector<Id> followers;  ///< Those that it leads.
-  bool is_iso = false;        ///< It is there to record one camera, so it cannot be cut.
+  Id leader{};                 ///< The output with whose picture its own is cut, if any.
+  std::vector<Id> followers;   ///< Those that it leads.
+  bool is_iso = false;         ///< It is there to record one camera, so it cannot be cut.
+  std::uint32_t removals = 0;  ///< How many earlier outputs of its production have had its id.
 
   /// Its picture, its sound levels and then its data, as in Show::output_flows.
   std::vector<Id> flows() const;

@@ -4,6 +4,7 @@
 #include "show/draft.h"
 #include "show/file_parts.h"
 #include "show/read_failure.h"
+#include "show/reload.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 #include "show/version_mark.h"
@@ -50,7 +51,8 @@ Pins pins_of(const Draft& draft, const Pins& before) {
   Pins pins{.catalogue = show.catalogue,
             .destinations = destination_numbers(show),
             .hubs = draft.default_hubs,
-            .departed = before.departed};
+            .departed = before.departed,
+            .removals = before.removals};
   std::erase_if(pins.departed, [&](const auto& node) { return show.nodes.contains(node.first); });
   pins.additions = std::max<std::uint64_t>(before.additions, 1);
   for (const auto& [id, production] : show.productions) {
@@ -83,6 +85,9 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
   lay_over(show, local);
   for (auto& [production_id, production] : show.productions) {
     if (const std::uint64_t* added = lookup(file.pins.added, production_id)) production.added = *added;
+  }
+  for (const auto& [output_id, removals] : file.pins.removals) {
+    if (Output* output = lookup(show.outputs, output_id)) output->removals = removals;
   }
   show.id = id;
   show.version = number;
@@ -119,6 +124,10 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
   before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());            // 4.0.0 pinned none.
   for (const auto& [id, node] : old.show.nodes) before.pins.departed[id] = node.key();  // Unless it stays.
   auto [packed, draft] = pack(read_text_file(file), file, &before, names);
+  for (const auto& [id, output] : old.show.outputs) {
+    if (draft.show.productions.contains(output.production) && successor_of(output, draft.show) == nullptr)
+      ++packed.pins.removals[id];
+  }
   for (const auto& [id, still] : draft.show.stills) {
     if (still.file.empty()) continue;
     // A founding may be the upgrade of a show that has had the name.

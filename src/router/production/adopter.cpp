@@ -26,7 +26,9 @@ bool list_outputs(const Show& show, const Production& production, const Schedule
     if (coming && coming->version == adopt.version && coming->outputs.contains(output)) continue;
     if (bytes >= kMostShapeBytes) return false;
     OutputShape& shape = adopt.outputs[output] = shape_of(show.outputs.at(output));
-    if (has_shape(state, output, shape)) shape = {};
+    if (has_shape(state, output, shape) &&
+        state.outputs.at(output).removals == show.outputs.at(output).removals)
+      shape = {};
     bytes += encode(shape).size() + sizeof(Id) + sizeof(SoundRules);
   }
   return true;
@@ -160,6 +162,7 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
     for (const Id id : production.outputs) {
       const Output& output = show.outputs.at(id);
       initial[id] = output.initial;
+      if (output.removals > 0) adopt.removals[id] = output.removals;
     }
     adopt.cold = cold_frame(adoption().files.empty() ? initial : any_cameras(show, production));
     if (const Show* before =
