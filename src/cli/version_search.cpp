@@ -102,7 +102,7 @@ void VersionSearch::ask(std::uint64_t known, const ShowIdentity& identity) try {
   bundle.node = show_.self().id;
   bundle.show = identity;
   is_asking_ = true;
-  asker_ = std::jthread([this, routers, from, known, bundle](const std::stop_token& stop) {
+  asker_ = std::jthread([this, routers = routers, from, known, bundle](const std::stop_token& stop) {
     try {
       Parts parts;
       const VersionListing listing =
