@@ -35,4 +35,6 @@ machine waits 250 ms, and another machine 1 s. A file that is missing or damaged
 A machine that has closed three ports within 6 s is now taken to be restarting all that have stopped. Test: `restarted_encoder_of_many_channels_waits_10_s`.
 
 **Left.** A pause of over 10 s looks like a restart behind a firewall. An encoder that has ended, and a stray that then starts, look like any restart. `Senders.KnownBug*` shows the first. Data is not asked about, since a cue cannot wait.
-A connected socket passes for closed, since the question comes from another port: `stray_airs_in_the_pause_of_a_connected_encoder`. To ask from the input's own socket should mend that for unicast, and has not been tried.
+
+**A connected socket passed for closed,** since the question came from another port. The test of the media fixes found it. The gateway now asks from the input's own socket, and reads the answer from that socket's queue of errors. It costs one more system call for each read, in the second after a question.
+Tests: `stray_airs_in_the_pause_of_a_connected_encoder` and `AskingAPort.*`. A socket that is connected to a multicast group still passes for closed, since no packet can come from a group.

@@ -148,8 +148,9 @@ class Reader final : public ServiceLoop {
     const auto* const source = camera != nullptr ? std::get_if<RtpSource>(&camera->source) : nullptr;
     if (key.second == Use::kData || (source != nullptr && source->srt)) return {};
     return [this, &stream](std::size_t leg, const Address& port) {
-      return stream.legs.at(leg).probe.is_closed(
-          clock().now(), port, stream.input->setting().on_leg(leg).interface, *port_answers_);
+      Leg& asker = stream.legs.at(leg);
+      return asker.socket && asker.probe.is_closed(clock().now(), port, stream.input->setting().on_leg(leg),
+                                                   *asker.socket, *port_answers_);
     };
   }
 
@@ -159,6 +160,7 @@ class Reader final : public ServiceLoop {
       leg.joined_on = routed_join(stream.input->setting().on_leg(index));
       leg.socket = open_input(stream.input->setting().on_leg(index));
       leg.kernel_drops = 0;
+      leg.probe = {};
       loop().watch(leg.socket->fd(), [this, &stream, index] { read(stream, index); });
     } catch (const std::system_error& error) {
       leg.error = error.what();
@@ -172,6 +174,7 @@ class Reader final : public ServiceLoop {
       arrival_ = clock().now() - age;
       stream.input->receive(arrival_, timebase, batch, leg);
     };
+    stream.legs.at(leg).probe.hear(clock().now(), *stream.legs.at(leg).socket, *port_answers_);
     int reads = 0;
     while (reads < kMaxReads && stream.legs.at(leg).socket->receive(space_, take) >= ReceiveSpace::kBatches)
       ++reads;

@@ -1,10 +1,37 @@
 #include "rtp/port_probe.h"
 
+#include <linux/errqueue.h>
+#include <netinet/in.h>
+
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <system_error>
 #include <utility>
 
+#include "show/address_kind.h"
+
 namespace framelock::rtp {
+namespace {
+
+/// Whether the kernel queues the ICMP that the socket's packets draw. Turning that off empties the queue.
+void keep_errors(const UdpSocket& socket, int keeps) {
+  setsockopt(socket.fd(), SOL_IP, IP_RECVERR, &keeps, sizeof keeps);
+  setsockopt(socket.fd(), SOL_IPV6, IPV6_RECVERR, &keeps, sizeof keeps);
+}
+
+bool is_refusal(msghdr& message) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_type != (control->cmsg_level == SOL_IP ? IP_RECVERR : IPV6_RECVERR)) continue;
+    sock_extended_err error{};
+    std::memcpy(&error, CMSG_DATA(control), sizeof error);
+    return error.ee_errno == ECONNREFUSED;
+  }
+  return false;
+}
+
+}  // namespace
 
 void PortAnswers::note_closed(MonoTime now, const Address& port) {
   const std::scoped_lock lock(mutex_);
@@ -20,32 +47,48 @@ bool PortAnswers::may_be_spent(MonoTime now, const Address& port) {
          kSeveral;
 }
 
-bool PortProbe::is_closed(MonoTime now, const Address& port, const std::string& interface,
+bool PortProbe::is_closed(MonoTime now, const Address& port, const RtpInput& input, const UdpSocket& socket,
                           PortAnswers& answers) try {
   constexpr Duration kAskEvery = 100ms;
-  constexpr Duration kAnswerLife = 1s;
   if (answers.may_be_spent(now, port)) return true;
-  if (std::exchange(port_, port) != port || now > asked_at_ + kAnswerLife) {
-    socket_.reset();
-    is_closed_ = false;
-    asked_at_ = MonoTime::min();
-  }
-  const auto is_refused = [&] {
-    if (!socket_ || recv(socket_->fd(), nullptr, 0, MSG_DONTWAIT) >= 0 || errno != ECONNREFUSED) return false;
-    answers.note_closed(now, port);
-    return true;
-  };
-  is_closed_ = is_closed_ || is_refused();
-  if (is_closed_ || now < asked_at_ + kAskEvery) return is_closed_;
+  hear(now, socket, answers);
+  if (std::exchange(port_, port) != port) end(socket);
+  if (is_closed_ || (asked_at_ && now < *asked_at_ + kAskEvery)) return is_closed_;
+  // The kernel would give no answer to a socket that is bound to a group.
+  if (is_multicast(input.listen) && !own_socket_)
+    own_socket_.emplace(Address{.v6 = port.v6}, UdpOptions{.interface = input.interface});
+  const UdpSocket& asker = own_socket_ ? *own_socket_ : socket;
   asked_at_ = now;
-  socket_.emplace(Address{.v6 = port.v6}, UdpOptions{.interface = interface});
+  keep_errors(asker, 1);
   const sockaddr_storage address = to_sockaddr(port);
-  checked(connect(socket_->fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "no route");
-  send(socket_->fd(), "", 0, MSG_DONTWAIT);
-  is_closed_ = is_refused();
+  sendto(asker.fd(), "", 0, MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  hear(now, socket, answers);
   return is_closed_;
 } catch (const std::system_error&) {
   return false;
+}
+
+void PortProbe::hear(MonoTime now, const UdpSocket& socket, PortAnswers& answers) {
+  constexpr Duration kAnswerLife = 1s;
+  if (!asked_at_) return;
+  if (now > *asked_at_ + kAnswerLife) return end(socket);
+  for (;;) {
+    sockaddr_storage asked{};
+    alignas(cmsghdr) std::array<char, 256> control{};
+    msghdr message{&asked, sizeof asked, nullptr, 0, control.data(), control.size()};
+    if (recvmsg((own_socket_ ? *own_socket_ : socket).fd(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0)
+      return;
+    if (is_closed_ || from_sockaddr(asked) != port_ || !is_refusal(message)) continue;
+    is_closed_ = true;
+    answers.note_closed(now, port_);
+  }
+}
+
+void PortProbe::end(const UdpSocket& socket) {
+  keep_errors(socket, 0);
+  own_socket_.reset();
+  asked_at_.reset();
+  is_closed_ = false;
 }
 
 }  // namespace framelock::rtp

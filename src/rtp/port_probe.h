@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "io/udp.h"
+#include "show/show.h"
 #include "time/time.h"
 
 namespace framelock::rtp {
@@ -24,16 +25,21 @@ class PortAnswers {
 };
 
 /// It sends an empty datagram there, which a closed port answers with ICMP. An open one says nothing, and nor
-/// does a firewall.
+/// does a firewall. It asks from the input's own socket, since a connected socket is closed to any other.
 class PortProbe {
  public:
-  /// Never waits, so call it again for the answer. `interface` may be empty.
-  bool is_closed(MonoTime now, const Address& port, const std::string& interface, PortAnswers& answers);
+  /// Never waits, so call it again for the answer. `socket` is the input's.
+  bool is_closed(MonoTime now, const Address& port, const RtpInput& input, const UdpSocket& socket,
+                 PortAnswers& answers);
+  /// Call it before each read of the input's socket, which an answer leaves readable.
+  void hear(MonoTime now, const UdpSocket& socket, PortAnswers& answers);
 
  private:
-  std::optional<UdpSocket> socket_;  ///< Connected to `port_`.
+  void end(const UdpSocket& socket);
+
+  std::optional<UdpSocket> own_socket_;  ///< For a multicast input.
   Address port_;
-  MonoTime asked_at_ = MonoTime::min();
+  std::optional<MonoTime> asked_at_;
   bool is_closed_ = false;
 };
 
