@@ -509,7 +509,7 @@ TEST_F(MovesBetweenHubs, LeaveOldRoutersNothingToStartThoughTheNewOnesAreSlowToA
   abandon(kRouters, kInB);
   order();
   // Only the new routers are left to tell of the move.
-  stop(studio, {"a/receiver"});
+  stop(studio, {"a/receiver", "v1"});
   stop(studio, desks);
   for (const std::string& desk : desks) studio.cluster.disk(id_of(desk)).contents = before_the_move;
   isolate(studio, kInB, 950ms);
