@@ -191,6 +191,7 @@ TEST_F(AsRunFolderTest, ACutThatTwoVolumesNumberedIsListedOnceWhicheverIsRefiled
   const WindBack second{kMidnight, kMidnight - 1ms};
   const WindBack first{kMidnight, kMidnight - 2ms};
   std::vector<AsRun> rows;
+  rows.reserve(2500);
   for (int cut = 0; cut < 2500; ++cut) rows.push_back(cut_at(kMidnight + 2h + cut * 1s));
   add(numbered({rows.begin(), rows.end() - 100}, 1));
   add(numbered({rows.begin() + 100, rows.end() - 50}, 2));
