@@ -58,6 +58,38 @@ TEST(Congestion, CutsAtTheStartOfASqueezeOrOfItsReturnCostNoFrame) {
   }
 }
 
+/// Eight outputs bring about 260 Mbit/s. Nearly half of all seeds lose frames, and only at the start.
+TEST(KnownBug, AShowGoesOnAirWithNoRepeatAtAPortThatThenCarriesIt) {
+  const auto repeats_at_the_start = [](double port_mbps, int seed) {
+    Fabric fabric({.mbps = 30,
+                   .cameras = 8,
+                   .network = "delay_ms = [20, 80]",
+                   .more_productions = R"({ name = "many", venues = ["v1"], outputs = 5 })",
+                   .seed = seed});
+    fabric.world.impair({.kind = NetworkEvent::Kind::kLimit,
+                         .mbps = port_mbps,
+                         .queue = 5ms,
+                         .nodes = {id_of("a/receiver")},
+                         .inbound = true});
+    fabric.run_to(0s);
+    const ShowTime settled = fabric.world.now() - 1s;
+    std::ptrdiff_t early = 0;
+    std::ptrdiff_t later = 0;
+    for (const auto& [key, stream] : fabric.record().streams) {
+      bool is_on_air = false;
+      for (const drill::Row& row : stream.rows) {
+        is_on_air |= row.picture;
+        (row.at < settled ? early : later) += key.handed_on() && is_on_air && !row.picture ? 1 : 0;
+      }
+    }
+    return later == 0 ? early : 0;
+  };
+  ASSERT_EQ(repeats_at_the_start(2000, 1), 0);
+  std::ptrdiff_t lost = 0;
+  for (int seed = 1; seed <= 30 && lost == 0; ++seed) lost = repeats_at_the_start(280, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
 class CutsInASqueeze : public testing::TestWithParam<int> {};
 
 // Cold takes crowd the paths, or a take goes to a preview whose frames the queue has dropped. Backlogs can

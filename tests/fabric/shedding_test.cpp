@@ -127,6 +127,39 @@ TEST(Routers, OutputsThatAreNotShedLoseNoFrame) {
   expect_all_to_come_back(fabric);
 }
 
+TEST(Routers, KnownBugAnOverloadCostsTheFirstOutputsNoFrameAsItBegins) {
+  Fabric fabric(slowed("a", 60));
+  fabric.run_to(0s);
+  ASSERT_THAT(repeats_in(fabric, 400ms), testing::IsEmpty());
+  auto repeats = repeats_in(fabric, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats["one/out1"] + repeats["one/out2"] + repeats["many/out1"], 0), "repeats");
+}
+
+/// Of hub a's routers only the first makes outputs. Carried cameras are spread over all three.
+TEST(Routers, KnownBugThatOnlyHoldSharesShedWhatTheyCannotCarry) {
+  const auto scene_with_slow = [](std::string_view routers) -> Scene {
+    return {.seconds = 2,
+            .mbps = 20,
+            .cameras = 20,
+            .hubs = R"({ name = "a" }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
+            .production = R"(survive = "hub", carry = "all", routers = ["a/r1", "b/r1", "c/r1"])",
+            .events = fmt::format(R"({{ at_s = 0, do = "slow_threads", node = {}, extra_us = 400 }})", routers)};
+  };
+  const auto shed_in = [](Fabric& fabric) {
+    fabric.run_to(2s);
+    return fabric.sum("v1", "streams_shed");
+  };
+  {
+    Fabric fabric(scene_with_slow(R"("a/r1")"));
+    ASSERT_GT(shed_in(fabric), 0);
+  }
+  Fabric fabric(scene_with_slow(R"(["a/r2", "a/r3"])"));
+  const double shed = shed_in(fabric);
+  fabric.finish(drill::kCarried);
+  ASSERT_GT(fabric.waived_finding.failures, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shed, 0), "shed");
+}
+
 TEST(Routers, ThatLagALittleShedNoOutputForAVenuesTrouble) {
   for (const auto* trouble :
        {R"(do = "cut")", R"(do = "delay", extra_ms = 400)", R"(do = "loss", loss = 0.6)"}) {

@@ -53,6 +53,9 @@ TEST(FactLog, ANodeThatSaysTooMuchLosesOnlyItsOwn) {
   EXPECT_LT(log.all().size(), 100);
   EXPECT_EQ(log.all().front()->witness, "v2");
   EXPECT_EQ(log.all().back()->id.number, 1000);
+  const std::vector<FactId> forgotten = log.take_forgotten();
+  ASSERT_THAT(forgotten, SizeIs(1001 - log.all().size()));
+  EXPECT_EQ(forgotten.front(), fact_of("v1", 1).id);
 }
 
 TEST(FactLog, RefusesTimesThatMakeNoSense) {

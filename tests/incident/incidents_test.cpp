@@ -890,6 +890,14 @@ TEST_F(OneFault, ThatStoodOnATimeThatWasPutBackStandsNoLonger) {
   EXPECT_TRUE(found[0].end);
 }
 
+TEST_F(OneFault, KnownBugOnATimeThatWasPutBackIsNotDatedInTheFuture) {
+  kill({"v1"}, 12, 20);
+  const ShowTime now = kDawn + 50s - 1h;
+  const auto found = Incidents(facts_at(50), now).find({}).incidents;
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(found[0].start, now), "start");
+}
+
 TEST_F(OneFault, ThatStoodOnATimeThatWasPutBackStaysOverAsTimePassesIt) {
   kill({"v1"}, 12, 100);
   FactLog log(1 << 30);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "machine/fixture.h"
@@ -194,6 +195,13 @@ TEST_F(MachineTest, LimitsRefuseAndMemoryStaysBounded) {
   EXPECT_EQ(state.answers.size(), 1);
   EXPECT_EQ(state.outputs.at(kOut1).cuts.size(), 1);
   EXPECT_TRUE(state.outputs.at(kOut2).last_commands.empty());
+}
+
+TEST_F(MachineTest, KnownBugAnyNumberOfCommandsMayHaveOneDate) {
+  for (std::size_t count = 0; count < kMaxAnswers; ++count)
+    ASSERT_EQ(press("anna", Lock{kOut1, count % 2 == 0}).result, Result::kAck);
+  const Answer next = press("anna", take(kOut2, 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next.result, Result::kUnknown), "kUnknown");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "rtp/destination.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/wait.h>
@@ -19,7 +20,7 @@ bool run(const std::string& commands) {
 }
 
 /// In a network of its own. Returns the last byte of the address that it ends up sending from.
-int origin_after_a_later_route() {
+int origin_in_own_network(bool gets_its_route) {
   const std::string user = std::to_string(getuid());
   if (unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0) return kNoNamespace;
   std::ofstream("/proc/self/uid_map") << "0 " + user + " 1";
@@ -31,19 +32,31 @@ int origin_after_a_later_route() {
   stream.open();
   stream.check_routes();
   if (stream.needs_sockets() || stream.origins()[0].address.ip_string() != "10.1.0.1") return 0;
+  if (!gets_its_route) return 1;
   if (!run("ip route add 239.0.0.0/8 dev plant")) return 0;
   stream.check_routes();
   stream.open();
   return stream.origins()[0].address.ip[3];
 }
 
-TEST(Destination, FollowsItsGroupToANetworkThatComesLate) {
+int origin(bool gets_its_route) {
   const pid_t child = fork();
-  if (child == 0) _exit(origin_after_a_later_route());
+  if (child == 0) _exit(origin_in_own_network(gets_its_route));
   int status = 0;
-  ASSERT_EQ(waitpid(child, &status, 0), child);
-  if (WEXITSTATUS(status) == kNoNamespace) GTEST_SKIP() << "This machine does not let users make namespaces.";
-  EXPECT_EQ(WEXITSTATUS(status), 2);
+  EXPECT_EQ(waitpid(child, &status, 0), child);
+  return WEXITSTATUS(status);
+}
+
+TEST(Destination, FollowsItsGroupToANetworkThatComesLate) {
+  const int last_byte = origin(true);
+  if (last_byte == kNoNamespace) GTEST_SKIP() << "This machine does not let users make namespaces.";
+  EXPECT_EQ(last_byte, 2);
+}
+
+TEST(Destination, KnownBugSendsNoGroupByTheUplinkUntilItsRouteComes) {
+  const int last_byte = origin(false);
+  if (last_byte == kNoNamespace) GTEST_SKIP() << "This machine does not let users make namespaces.";
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(last_byte, 1), "last_byte");
 }
 
 }  // namespace

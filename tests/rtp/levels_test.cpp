@@ -1,6 +1,8 @@
 // Sound out, and ancillary data in and out.
+#include <gtest/gtest-spi.h>
 #include <gmock/gmock.h>
 
+#include "media/grain.h"
 #include "media/essence.h"
 #include "rtp/ancillary.h"
 #include "rtp/data_feed.h"
@@ -332,6 +334,18 @@ TEST_F(DataIn, TheFirstCueRightBehindAMarkerAirsWithItsFrame) {
   send(first + 5, {packets(first + 5, {data_of(1, 73, 5)})[0], packets(first + 5, {data_of(2, 73, 5)})[0]});
   input.poll(now + 1s);
   EXPECT_EQ(grains[first + 5], unnumbered(data_of(3, 73, 5)));
+}
+
+/// A twin that gets both packets joins them, and calls that whole too.
+TEST_F(DataIn, KnownBugAFrameThatLostTheFirstCueBehindAMarkerIsNotCalledWhole) {
+  input.set_room(2 * kNtsc.period());
+  for (FrameNumber frame = first; frame < first + 8; ++frame) {
+    send(frame, packets(frame, {data_of(1, 73, 5)}));
+    if (frame == first + 5) packets(frame, {data_of(2, 73, 5)});
+  }
+  input.poll(now + 1s);
+  ASSERT_EQ(grains.size(), 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_partial_data(grains[first + 5].size())), "is_partial_data");
 }
 
 TEST_F(DataIn, TheFirstCueLongAfterAMarkerAirsIfTheDelayHasRoom) {

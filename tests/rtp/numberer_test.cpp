@@ -4,6 +4,8 @@
 #include <gtest/gtest-spi.h>
 #include <rapidcheck/gtest.h>
 
+#include <random>
+
 #include "rtp/media_clock.h"
 #include "rtp/streams.h"
 #include "venue/twin_stream.h"
@@ -147,6 +149,23 @@ TEST(Numberer, AShortPauseMisplacesThreeFramesAndAQueueOfTheSameLengthNone) {
     EXPECT_TRUE(count < 15 || frame == kToday + count) << count;
   }
   EXPECT_EQ(misplaced, 3);
+}
+
+TEST(Numberer, KnownBugEvenPicturesWithScatteredTimestampsKeepStep) {
+  const auto breaks_with = [](std::uint32_t scatter_ticks) {
+    LoneGateway numberer(kRate, Timing::kArrival, 0s);
+    std::mt19937 dice(1);
+    int breaks = 0;
+    FrameNumber last = 0;
+    for (int count = 0; count < 1000; ++count) {
+      const auto timestamp = static_cast<std::uint32_t>(1800 * count + dice() % scatter_ticks);
+      const auto frame = numberer.number(timestamp, {}, kRate.capture(kToday + count)).frame;
+      breaks += std::exchange(last, frame.value_or(0)) + 1 != frame && count > 200 ? 1 : 0;
+    }
+    return breaks;
+  };
+  ASSERT_EQ(breaks_with(900), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(breaks_with(1790), 0), "breaks_with");
 }
 
 TEST(Numberer, KnownBugAShortPauseMisplacesNoFrame) {

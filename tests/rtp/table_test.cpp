@@ -1,4 +1,5 @@
 // What a camera's table keeps together, at twin gateways and at a lone one.
+#include <gtest/gtest-spi.h>
 #include <gmock/gmock.h>
 
 #include "media/grain.h"
@@ -186,6 +187,33 @@ TEST_F(TableTakeover, AirsNothingTwiceIfOldNewsReachesTheTwinThatWasCutOff) {
   venue.ways[0] = {.news_late = 600ms};
   run_for(100ms);
   venue.ways[0] = {};
+}
+
+/// Both twins hear the camera through a long queue, and the lead's drains just before it is cut off.
+TEST(Table, KnownBugNothingAirsTwiceIfTheWayToATwinShortensAsItIsCutOff) {
+  const auto aired_twice = [](Duration drains_each_step) {
+    std::ptrdiff_t twice = 0;
+    for (Duration before_the_cut = 730ms; before_the_cut <= 880ms; before_the_cut += 30ms) {
+      FreeVenue venue({}, 2, 1);
+      const auto run_for = [&](Duration span, Duration drains = {}) {
+        for (; span > 0s; span -= 10ms) {
+          venue.ways[0].late = std::max(0ns, venue.ways[0].late - drains);
+          venue.jump(5ms);
+          venue.run_for(10ms);
+        }
+      };
+      run_for(3s);
+      venue.ways[0].late = venue.ways[1].late = 700ms;
+      run_for(3s);
+      run_for(before_the_cut, drains_each_step);
+      venue.ways[0].is_cut_off = true;
+      run_for(3s);
+      twice += std::ranges::count_if(venue.frames[kFill], [](const auto& each) { return each.second.size() > 1; });
+    }
+    return twice;
+  };
+  ASSERT_EQ(aired_twice(0ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(aired_twice(9ms), 0), "aired_twice");
 }
 
 TEST(Table, AirsNothingTwiceBehindABacklog) {

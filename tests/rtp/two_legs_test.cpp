@@ -164,11 +164,11 @@ TEST_P(TwoLegs, NamedSendersNeedNeverBeHeardTogether) {
     input.second_leg->sender = Address::parse_ip("10.9.0.1");
   });
   EXPECT_EQ(play(5, none, all), 0);
-  // The first frames wait, as after any loss, to see whether the other leg has stopped.
-  for (; next < kToday + 10; ++next) bring(0, from[0], frame(next, packer), all);
+  // The first frames wait 50 ms, as after any loss, to see whether the other leg has stopped.
+  for (; next < kToday + 9; ++next) bring(0, from[0], frame(next, packer), all);
   for (FrameNumber number = kToday; number < next; ++number)
     EXPECT_EQ(venue.pictures[number], noise_picture(GetParam(), number));
-  EXPECT_EQ(play(5, all, none), 0);
+  EXPECT_EQ(play(6, all, none), 0);
   from[1] = kOtherMachine;
   EXPECT_EQ(play(5, none, all), 5);
 }

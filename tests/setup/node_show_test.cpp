@@ -152,6 +152,7 @@ TEST_F(NewFolder, IsFoundedByARouterBesideTheKeyAndOnlyOnce) {
   start("london/r1");
   EXPECT_FALSE(request) << "an empty store is no first start";
   EXPECT_THAT(alarms(), HasSubstr("has yet to be founded"));
+  EXPECT_THAT(alarms(), HasSubstr("framelock apply --force --start-catalogue"));
 }
 
 TEST_F(NewFolder, IsNotFoundedWithoutItsKey) {

@@ -1,4 +1,6 @@
 // What a client has been told stays true, whichever desk it turns to and whatever file is applied.
+#include <gtest/gtest-spi.h>
+
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -81,6 +83,22 @@ TEST(Acknowledged, ABookingAndTheRemovalOfItsCameraNeverBothGoThrough) {
     outcomes.insert(is_booked);
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST(Acknowledged, KnownBugARetryGetsItsAnswerAfterItsProductionHasBeenRemoved) {
+  Studio studio(R"({ at_s = 2, do = "remove_production", production = "away" })",
+                R"(, { name = "away", outputs = 1 })");
+  Press press = dated(studio, Take{{{id_of("away/out1"), {id_of("v1/cam3")}}}});
+  press.production = id_of("away");
+  press.sequence = 1;
+  const Answer first = studio.submit(press);
+  ASSERT_EQ(first.result, Result::kAck);
+  ASSERT_EQ(studio.submit(press, "b"), first);
+  studio.world.run_for(5s);
+  ASSERT_FALSE(studio.desk().show().productions.contains(press.production));
+  const Answer retry = studio.submit(press);
+  ASSERT_NE(retry.result, Result::kRefused);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(retry, first), "retry");
 }
 
 }  // namespace

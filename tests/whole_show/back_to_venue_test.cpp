@@ -186,6 +186,24 @@ TEST_F(BackToTheVenue, AnAlarmNamesAPathWhoseMediaPortsAreShut) {
   EXPECT_EQ(alarms("v1", "path_blocked"), "") << "that is `path_down`";
 }
 
+TEST_F(BackToTheVenue, KnownBugMediaLeavesAPathWhoseMediaPortsAreShut) {
+  const auto& paths = machine("london/r1").config().paths;
+  std::map<Path, std::size_t> bytes;
+  world.tap = [&](const Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    const Address& control = paths.at(batch.path).address;
+    if (batch.peer.ip != control.ip || batch.peer == control) return true;
+    bytes[batch.path] += batch.bytes.size();
+    return batch.path != 2;
+  };
+  world.run_for(6s);
+  bytes.clear();
+  world.run_for(2s);
+  world.tap = nullptr;
+  ASSERT_THAT(alarms("v1", "path_blocked"), HasSubstr("Path 2"));
+  ASSERT_GT(bytes[1], 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(bytes[2], bytes[1] / 4), "bytes");
+}
+
 /// The copy of a keepalive that was lost would be the first to arrive.
 class BackOverCleanPaths : public BackToTheVenue {
  protected:

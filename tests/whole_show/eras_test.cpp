@@ -1,4 +1,6 @@
 // First starts and orders: of a show, of its productions, and of its catalogue.
+#include <gtest/gtest-spi.h>
+
 #include "migration/origins.h"
 #include "router/router.h"
 #include "support/as_run.h"
@@ -111,15 +113,13 @@ TEST(FoundingThatAPowerCutInterrupts, IsFinishedByTheNextTry) {
 }
 
 /// The stores are as a migration leaves them. a/r3's was copied from the show's, and has since run a
-/// rehearsal.
-class RehearsalAtTheUpgrade : public testing::Test {
- protected:
-  RehearsalAtTheUpgrade() {
+/// rehearsal. The show's own last start was its second.
+void upgrade_after_a_rehearsal(Studio& studio, unsigned rehearsals_start) {
     for (const std::string& router : kRouters) {
       const bool has_rehearsed = router == "a/r3";
       stop(studio, {router});
       schedule::Ledger ledger;
-      ledger.begin(migration::with_origin({.number = has_rehearsed ? 3U : 2U}, 7), 1000);
+      ledger.begin(migration::with_origin({.number = has_rehearsed ? rehearsals_start : 2U}, 7), 1000);
       ledger.next += 10;
       ledger.state.outputs[kOutput].cuts = {{0, {{id_of(has_rehearsed ? "v1/cam4" : "v1/cam2")}}}};
       Disk::Contents& disk = studio.cluster.disk(id_of(router)).contents;
@@ -130,6 +130,21 @@ class RehearsalAtTheUpgrade : public testing::Test {
     start(studio, kRouters);
     studio.desk().apply(studio.cluster.engineer().first_version().file, [](const ApplyAnswer& /*answer*/) {});
     studio.world.run_for(20s);
+}
+
+TEST(RehearsalBeforeTheShowsLastStart, KnownBugLeavesNoCutInTheLogAfterTheUpgrade) {
+  Studio studio{"", "", 0.1, 0, "", "", 3, false};
+  upgrade_after_a_rehearsal(studio, 1);
+  ASSERT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
+  const auto cuts = std::ranges::count(studio.as_run(0, 100).value(), "anna", &AsRun::operator_name);
+  ASSERT_GE(cuts, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cuts, 1), "cuts");
+}
+
+class RehearsalAtTheUpgrade : public testing::Test {
+ protected:
+  RehearsalAtTheUpgrade() {
+    upgrade_after_a_rehearsal(studio, 3);
     EXPECT_FALSE(studio.view().live);
     EXPECT_THAT(alarms(studio, "a/r1", "start_needs_order"), testing::HasSubstr("rehearsal"));
   }

@@ -99,5 +99,48 @@ TEST(KnownBug, ARoutersDeathCostsNoFrameWhereNoCoreIsSpare) {
       {.standing = R"(do = "slow_threads", node = "a", extra_us = 145)", .fault = R"(do = "kill")"});
 }
 
+TEST(KnownBug, ATwinGatewayAndARouterMayStopAtOnceThoughTheDelayHasNoTimeForAResend) {
+  spdlog::set_level(spdlog::level::off);
+  const auto repeats = [](std::string_view stopped, int delay_ms) {
+    return play(drill::parse_drill(fmt::format(R"(
+        duration_s = 0.8
+        video = {{ mbps = 100, scan = true }}
+        venue = [{{ name = "v1", cameras = 1, gateways = 2 }}]
+        hub = [{{ name = "a" }}]
+        network = {{ delay_ms = 40, loss = 0, jitter_ms = 0 }}
+        operators = {{ per_minute = 0 }}
+        production = [{{ name = "home", outputs = 1, delay_ms = {} }}]
+        event = [{{ at_s = 0.4, for_s = 0.12, do = "pause", node = [{}] }}])",
+                                               delay_ms, stopped)))
+        .verdict.repeats;
+  };
+  ASSERT_EQ(repeats(R"("v1/g1")", 75) + repeats(R"("a/r3")", 75), 0);
+  ASSERT_EQ(repeats(R"("v1/g1", "a/r3")", 200), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats(R"("v1/g1", "a/r3")", 75), 0), "repeats");
+}
+
+/// The other hub's replica feeds it.
+TEST(KnownBug, AReceiverThatIsPlayingNeverReadsAsOffAir) {
+  Studio studio(drill::parse_drill(R"(
+      video = { mbps = 0.1 }
+      venue = [{ name = "v1", cameras = 2 }]
+      hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
+      network = { delay_ms = 20, loss = 0 }
+      production = [{ name = "home", outputs = 1 }])"));
+  const auto state_after = [&](Duration wait) {
+    studio.desk().post([&](MonoTime now) { studio.desk().air().watch(now, kHome); });
+    studio.world.run_for(wait);
+    return studio.desk().air().shared().get()->at(kOutput).state;
+  };
+  ASSERT_EQ(state_after(3s), Air::State::kOnAir);
+  const NodeConfig& receiver = studio.show->nodes.at(id_of("a/receiver"));
+  studio.world.tap = [&](const Machine& sender, const Address& /*from*/, const Batch& batch) {
+    return batch.path != kLan || (sender.config().id != receiver.id && batch.peer.ip != receiver.paths.at(kLan).address.ip);
+  };
+  const Air::State state = state_after(3s);
+  ASSERT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, Air::State::kAbsent), "kAbsent");
+}
+
 }  // namespace
 }  // namespace framelock::sim

@@ -1,4 +1,6 @@
 // Disks that are put back to snapshots, routers that have lost their seats, and hubs that are cut apart.
+#include <gtest/gtest-spi.h>
+
 #include "node/seatings.h"
 #include "whole_show/changes.h"
 
@@ -267,6 +269,15 @@ TEST_F(OldDisks, AreNotFearedByARouterThatOutlastedTheThirdIfNoDeskCouldGiveAnOr
   EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4");
 }
 
+TEST_F(OldDisks, KnownBugTwoRoutersStartAfterAPowerCutThoughEveryDeskIsDead) {
+  stop(studio, {"a/r3", "a/desk", "b/desk"});
+  studio.world.run_for(2s);
+  restart(studio, {"a/r1", "a/r2"});
+  studio.world.run_for(20s);
+  const std::string shown = studio.shown(studio.leaving_in(200ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, "v1/cam4"), "nothing");
+}
+
 TEST_F(OldDisks, FromBeforeAMoveStartNothingByThemselvesThoughTheFileWantsTheirRouters) {
   snapshot(kRouters);
   move_to_hub_b();
@@ -316,6 +327,15 @@ TEST_F(OldDisks, APlainMoveRaisesNoAlarmAboutItsSeats) {
     for (const std::string& router : kInB) ASSERT_THAT(alarms(studio, router, "seats_differ"), IsEmpty());
   }
   EXPECT_EQ(seats(), kInB);
+}
+
+TEST_F(OldDisks, KnownBugAMoveToRoutersThatAreCutOffAsksForNoOrder) {
+  cut_apart(kRouters, kInB);
+  apply(on(kInB, kRouters));
+  studio.world.run_for(10s);
+  expect_on_air("v1/cam4", "");
+  ASSERT_EQ(seats(), kRouters);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), IsEmpty()), "start_needs_order");
 }
 
 }  // namespace

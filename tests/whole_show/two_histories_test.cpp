@@ -1,4 +1,6 @@
 // What routers say of the two faults that can give a production two histories.
+#include <gtest/gtest-spi.h>
+
 #include "schedule/ledger.h"
 #include "whole_show/changes.h"
 
@@ -56,6 +58,35 @@ TEST(TwoHistories, ARouterThatOnlyMissedAStartSaysNothing) {
   start(studio, {"a/r3"});
   studio.world.run_for(4s);
   EXPECT_EQ(alarms(studio, "a/r3", "schedule_not_joined") + alarms(studio, "a/r3", "schedule_forked"), "");
+}
+
+/// a/r1 and a/r2 are cut off from a/r3 and the second a/r1. All four reach both desks.
+TEST(TwoHistories, KnownBugACloneBehindAPartitionStartsNoSecondSchedule) {
+  const auto schedules_with = [](const std::string& disk) {
+    Studio studio(R"({ at_s = 1, for_s = 60, node = "a/r1", do = "twin", disk = ")" + disk + "\" }");
+    const auto side_of = [&](const Machine& machine) {
+      if (machine.config().role != Role::kRouter) return 0;
+      return &machine == &machine_of(studio, "a/r1") || machine.config().name == "a/r2" ? 1 : -1;
+    };
+    studio.world.tap = [&](const Machine& sender, const Address& /*from*/, const Batch& batch) {
+      return std::ranges::none_of(studio.world.machines(), [&](const Machine& other) {
+        return side_of(sender) * side_of(other) < 0 &&
+               std::ranges::count(other.config().paths, batch.peer, &Endpoint::address) > 0;
+      });
+    };
+    studio.world.run_for(1s);
+    restart(studio, {"a/r3"});
+    studio.world.run_for(5s);
+    studio.world.tap = nullptr;
+    return std::ranges::count_if(Names{"a/r2", "a/r3"}, [&](const std::string& router) {
+      Machine& machine = machine_of(studio, router);
+      return std::ranges::any_of(machine.node()->status(machine.now()).metrics, [](const Metric& metric) {
+        return metric.name == "schedule_on_time" && metric.labels.at("production") == "home" && metric.value == 1;
+      });
+    });
+  };
+  ASSERT_EQ(schedules_with("empty"), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(schedules_with("kept"), 1), "schedules_with");
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 """switching.md: "a sender may start from 1 again after a longer pause", and a booking "stands until it happens or is cancelled". A program books a cut,
 and 32 s later, counting from 1 again, books another on another output. It cancels the second by the name in its answer. Both are gone.
---control counts on."""
+A refusal is right, if its advice works. --control counts on."""
 import time
 
 from feeds_rig import CONTROL, Show
@@ -23,7 +23,9 @@ with Show(whole_text([venue_keys(3)], [hub_keys()], [{"name": "a"}, {"name": "b"
     time.sleep(32)
     second = send("/v1/takes", number, changes={"p/b": ["v/cam3"]}, frame=now + 90000)
     cancel = send("/v1/cancels", number + 1, production="p", booking={key: second[key] for key in ("sender", "sequence")})
+    if cancel["result"] != "ack":
+        send("/v1/cancels", number + 2, output="p/b", frame=second["frame"])
     time.sleep(0.5)
     bookings = {output["name"]: len(output["bookings"]) for output in show.api("/v1/outputs")["outputs"]}
-    expect("p/a keeps its booking", bookings, bookings == {"p/a": 1, "p/b": cancel["result"] != "ack"})
+    expect("p/a keeps its booking", bookings, bookings == {"p/a": 1, "p/b": 0})
 finish()
