@@ -13,7 +13,7 @@ None is a wrong frame, sound or row.
 | --- | --- |
 | `dead-sources` 2001325 | After a queue of over 3 s, a gateway waits 2 s before it takes carried cameras back, and the drill excuses only 2 s. Shorter waits cost pictures on air: see below |
 | The drill of `slices` 3001078 | `duplicate` on two paths can lose a frame as a router dies. It failed 9 seeds of 64, then 1, and at the last count none, with no mend that is known to be the cause. A [returning router](a-routers-return.md) no longer gets a share too soon |
-| A router's death, with 6 ms of jitter on a receiver's LAN and small frames | 11 seeds of 30 have repeats. The receiver [takes the jitter for a slow port](a-routers-return.md), and limits the standby in another hub |
+| A router's death, with 6 ms of jitter on a receiver's LAN and small frames | [Mended](bug-jitter-taken-for-a-queue.md). 11 seeds of 30 had repeats. Now 30 seeds each at 0.1, 1 and 10 Mbit/s have none, with two deaths in each and the standby in another hub: `RouterReturn.NoJitter*` |
 | `hiccups` 176 at 2 Mbit/s, with `slack_ms = 80` | One repeat in seeds 1 to 200. The frame left its router with 81.5 ms of slack, just as the receiver was cut off for 80. The request for it came 0.1 ms too late |
 | 2 of 150 seeds of the drill of `dead-sources` 2004625 | In the one that was traced, the venue shed a fallback's camera between the choice and its tick. The cut was cold, and 2 frames later than the judge allows |
 | `hiccups` 2000136 at 2 Mbit/s, and 83 at 30, which looks alike | 12 repeats, where 10 are allowed. A salvo of four outputs was decided just as the receiver was cut off for 80 ms. It had promised not to play their leases, so each repeated 3 frames. That is the [weak moment](../docs/slack.md#leases) of a quick cut. Seeds 1 to 200 pass at 2 Mbit/s |

@@ -15,7 +15,7 @@ Two schedules cannot cut both or neither: whichever decides last may fail after 
 The first two only narrow the gap, so they would still need the third. They were not built. `7B` has three values. `00` now means all, `02` none, and `01` (cleared) that the panel must go by the `03` of each crosspoint.
 An unknown result is `01` too, also within one production. To send no `7B` was the other way to say it, but a panel would wait.
 
-**Test.** "a go that one production misses" in `panel-truth.test.js`. It replaces the case `go_cuts_one_production_of_two`, which asked for all or none.
+**Test.** "a go that one production misses" in `panel-truth.test.js`. The case `go_cuts_one_production_of_two` asks for all or none, and is expected to fail.
 
 ## Panels at one address
 

@@ -132,18 +132,20 @@ TEST(Routers, KnownBugAnOverloadCostsTheFirstOutputsNoFrameAsItBegins) {
   fabric.run_to(0s);
   ASSERT_THAT(repeats_in(fabric, 400ms), testing::IsEmpty());
   auto repeats = repeats_in(fabric, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats["one/out1"] + repeats["one/out2"] + repeats["many/out1"], 0), "repeats");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats["one/out1"] + repeats["one/out2"] + repeats["many/out1"], 0),
+                          "repeats");
 }
 
 /// Of hub a's routers only the first makes outputs. Carried cameras are spread over all three.
 TEST(Routers, KnownBugThatOnlyHoldSharesShedWhatTheyCannotCarry) {
   const auto scene_with_slow = [](std::string_view routers) -> Scene {
-    return {.seconds = 2,
-            .mbps = 20,
-            .cameras = 20,
-            .hubs = R"({ name = "a" }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
-            .production = R"(survive = "hub", carry = "all", routers = ["a/r1", "b/r1", "c/r1"])",
-            .events = fmt::format(R"({{ at_s = 0, do = "slow_threads", node = {}, extra_us = 400 }})", routers)};
+    return {
+        .seconds = 2,
+        .mbps = 20,
+        .cameras = 20,
+        .hubs = R"({ name = "a" }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
+        .production = R"(survive = "hub", carry = "all", routers = ["a/r1", "b/r1", "c/r1"])",
+        .events = fmt::format(R"({{ at_s = 0, do = "slow_threads", node = {}, extra_us = 400 }})", routers)};
   };
   const auto shed_in = [](Fabric& fabric) {
     fabric.run_to(2s);

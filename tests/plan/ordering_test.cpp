@@ -190,7 +190,8 @@ TEST(Machines, GrowWithTheirWork) {
 
 /// Such a router was measured at a quarter of a core (journal/world-saturday.md). One more is for control.
 TEST(Machines, KnownBugARouterOfTwelveCarriedCamerasIsAdvisedTwoCores) {
-  const ShowPtr show = parse_show(replaced(replaced(small_show(), venue_text(1, 4), venue_text(1, 8)), "outputs = 3", "outputs = 3\ncarry = \"all\""));
+  const ShowPtr show = parse_show(replaced(replaced(small_show(), venue_text(1, 4), venue_text(1, 8)),
+                                           "outputs = 3", "outputs = 3\ncarry = \"all\""));
   ASSERT_EQ(show->cameras.size(), 12);
   const int cores = estimate_machines(*show, traffic_range(*show)).at(id_of("london/r1")).usual_cores;
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(cores, 2), "cores");

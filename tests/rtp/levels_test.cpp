@@ -1,9 +1,9 @@
 // Sound out, and ancillary data in and out.
-#include <gtest/gtest-spi.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
-#include "media/grain.h"
 #include "media/essence.h"
+#include "media/grain.h"
 #include "rtp/ancillary.h"
 #include "rtp/data_feed.h"
 #include "rtp/level_output.h"

@@ -1,6 +1,6 @@
 // What a camera's table keeps together, at twin gateways and at a lone one.
-#include <gtest/gtest-spi.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/grain.h"
 #include "rtp/free_venue.h"
@@ -208,7 +208,8 @@ TEST(Table, KnownBugNothingAirsTwiceIfTheWayToATwinShortensAsItIsCutOff) {
       run_for(before_the_cut, drains_each_step);
       venue.ways[0].is_cut_off = true;
       run_for(3s);
-      twice += std::ranges::count_if(venue.frames[kFill], [](const auto& each) { return each.second.size() > 1; });
+      twice +=
+          std::ranges::count_if(venue.frames[kFill], [](const auto& each) { return each.second.size() > 1; });
     }
     return twice;
   };

@@ -277,14 +277,14 @@ TEST(AsRunLog, KnownBugOneSlowRouterHoldsUpNoExport) {
   const std::size_t rows = give_history(studio).size();
   const auto time_to_export = [&] {
     const ShowTime began = studio.world.now();
-    const auto log = studio.ask<AsRunResult>("a", [](Desk& desk, MonoTime now, auto done) {
-      desk.fetch_as_run(now, {{.most = 10'000}}, done);
-    });
+    const auto log = studio.ask<AsRunResult>(
+        "a", [](Desk& desk, MonoTime now, auto done) { desk.fetch_as_run(now, {{.most = 10'000}}, done); });
     EXPECT_GE(log.cuts.size(), rows);
     return studio.world.now() - began;
   };
   const Duration usual = time_to_export();
-  studio.world.impair({.kind = NetworkEvent::Kind::kDelay, .extra = 200ms, .nodes = {id_of("a/r3")}, .inbound = true});
+  studio.world.impair(
+      {.kind = NetworkEvent::Kind::kDelay, .extra = 200ms, .nodes = {id_of("a/r3")}, .inbound = true});
   studio.world.run_for(2s);
   const Duration slowed = time_to_export();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowed, 2 * usual + 200ms), "slowed");

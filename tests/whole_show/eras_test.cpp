@@ -115,21 +115,21 @@ TEST(FoundingThatAPowerCutInterrupts, IsFinishedByTheNextTry) {
 /// The stores are as a migration leaves them. a/r3's was copied from the show's, and has since run a
 /// rehearsal. The show's own last start was its second.
 void upgrade_after_a_rehearsal(Studio& studio, unsigned rehearsals_start) {
-    for (const std::string& router : kRouters) {
-      const bool has_rehearsed = router == "a/r3";
-      stop(studio, {router});
-      schedule::Ledger ledger;
-      ledger.begin(migration::with_origin({.number = has_rehearsed ? rehearsals_start : 2U}, 7), 1000);
-      ledger.next += 10;
-      ledger.state.outputs[kOutput].cuts = {{0, {{id_of(has_rehearsed ? "v1/cam4" : "v1/cam2")}}}};
-      Disk::Contents& disk = studio.cluster.disk(id_of(router)).contents;
-      disk.schedules[kHome].snapshot = encode(ledger);
-      disk.log.add(
-          migration::number_old_rows({cut_at(studio.world.now() - (has_rehearsed ? 24h : 48h))}).at(0));
-    }
-    start(studio, kRouters);
-    studio.desk().apply(studio.cluster.engineer().first_version().file, [](const ApplyAnswer& /*answer*/) {});
-    studio.world.run_for(20s);
+  for (const std::string& router : kRouters) {
+    const bool has_rehearsed = router == "a/r3";
+    stop(studio, {router});
+    schedule::Ledger ledger;
+    ledger.begin(migration::with_origin({.number = has_rehearsed ? rehearsals_start : 2U}, 7), 1000);
+    ledger.next += 10;
+    ledger.state.outputs[kOutput].cuts = {{0, {{id_of(has_rehearsed ? "v1/cam4" : "v1/cam2")}}}};
+    Disk::Contents& disk = studio.cluster.disk(id_of(router)).contents;
+    disk.schedules[kHome].snapshot = encode(ledger);
+    disk.log.add(
+        migration::number_old_rows({cut_at(studio.world.now() - (has_rehearsed ? 24h : 48h))}).at(0));
+  }
+  start(studio, kRouters);
+  studio.desk().apply(studio.cluster.engineer().first_version().file, [](const ApplyAnswer& /*answer*/) {});
+  studio.world.run_for(20s);
 }
 
 TEST(RehearsalBeforeTheShowsLastStart, KnownBugLeavesNoCutInTheLogAfterTheUpgrade) {

@@ -135,7 +135,8 @@ TEST(KnownBug, AReceiverThatIsPlayingNeverReadsAsOffAir) {
   ASSERT_EQ(state_after(3s), Air::State::kOnAir);
   const NodeConfig& receiver = studio.show->nodes.at(id_of("a/receiver"));
   studio.world.tap = [&](const Machine& sender, const Address& /*from*/, const Batch& batch) {
-    return batch.path != kLan || (sender.config().id != receiver.id && batch.peer.ip != receiver.paths.at(kLan).address.ip);
+    return batch.path != kLan ||
+           (sender.config().id != receiver.id && batch.peer.ip != receiver.paths.at(kLan).address.ip);
   };
   const Air::State state = state_after(3s);
   ASSERT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam1");

@@ -335,7 +335,8 @@ TEST_F(OldDisks, KnownBugAMoveToRoutersThatAreCutOffAsksForNoOrder) {
   studio.world.run_for(10s);
   expect_on_air("v1/cam4", "");
   ASSERT_EQ(seats(), kRouters);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), IsEmpty()), "start_needs_order");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), IsEmpty()),
+                          "start_needs_order");
 }
 
 }  // namespace

@@ -81,7 +81,8 @@ TEST(TwoHistories, KnownBugACloneBehindAPartitionStartsNoSecondSchedule) {
     return std::ranges::count_if(Names{"a/r2", "a/r3"}, [&](const std::string& router) {
       Machine& machine = machine_of(studio, router);
       return std::ranges::any_of(machine.node()->status(machine.now()).metrics, [](const Metric& metric) {
-        return metric.name == "schedule_on_time" && metric.labels.at("production") == "home" && metric.value == 1;
+        return metric.name == "schedule_on_time" && metric.labels.at("production") == "home" &&
+               metric.value == 1;
       });
     });
   };
