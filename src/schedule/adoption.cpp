@@ -20,43 +20,25 @@ class Sweep {
   /// Gives what must replace a source on a level, or kNotNamed if it may stay.
   using Replacement = std::function<Id(Level level, Id source)>;
 
-  Sweep(OutputState& output, TakeNames& broken, Replacement replacement)
-      : output_(output), broken_(broken), replacement_(std::move(replacement)) {}
+  Sweep(OutputState& output, Replacement replacement)
+      : output_(output), replacement_(std::move(replacement)) {}
 
-  /// Cuts from `open` on may be undone, and the replacements arrive from `cold` on.
-  void run(std::uint64_t version, FrameNumber open, FrameNumber cold) {
+  /// Ends the previews, and the cuts from `open` on, that name such a source. A cut goes whole, since a key
+  /// without its fill is not what anyone asked for.
+  void cancel(FrameNumber open, TakeNames& broken) {
     std::erase_if(output_.previews, [&](const Previewed& preview) {
       return replacement_(preview.level, preview.source) != kNotNamed;
     });
-    cancel_cuts(open);
-    cut_away(version, std::max(open, cold));
-  }
-
- private:
-  /// For each level: its replacement, or kNotNamed.
-  Sources replacements_in(const Sources& sources) const {
-    Sources replacements(sources.size(), kNotNamed);
-    for (std::size_t level = 0; level < sources.size(); ++level) {
-      if (is_named(sources, level))
-        replacements[level] = replacement_(static_cast<Level>(level), sources[level]);
-    }
-    return replacements;
-  }
-
-  static bool names_any(const Sources& sources) {
-    return std::ranges::count(sources, kNotNamed) != std::ssize(sources);
-  }
-
-  /// A cut goes whole, since a key without its fill is not what anyone asked for.
-  void cancel_cuts(FrameNumber open) {
     Cuts& cuts = output_.cuts;
     for (auto cut = cuts.lower_bound(std::max(open, cuts.begin()->first + 1)); cut != cuts.end();) {
       const FrameNumber frame = cut->first;
-      if (!names_any(replacements_in(cut->second.on_its_levels(cut->second.cameras)))) {
+      Sources named = cut->second.on_its_levels(cut->second.cameras);
+      for (const Level layer : cut->second.borrowed) named.at(layer) = kNotNamed;
+      if (!names_any(replacements_in(named))) {
         ++cut;
         continue;
       }
-      note_loss(*cut, broken_);
+      note_loss(*cut, broken);
       cut = cuts.erase(cut);
       carry_forward(output_, frame);
     }
@@ -76,10 +58,48 @@ class Sweep {
     output_.swept = std::max(output_.swept, frame);
   }
 
+ private:
+  /// For each level: its replacement, or kNotNamed.
+  Sources replacements_in(const Sources& sources) const {
+    Sources replacements(sources.size(), kNotNamed);
+    for (std::size_t level = 0; level < sources.size(); ++level) {
+      if (is_named(sources, level))
+        replacements[level] = replacement_(static_cast<Level>(level), sources[level]);
+    }
+    return replacements;
+  }
+
+  static bool names_any(const Sources& sources) {
+    return std::ranges::count(sources, kNotNamed) != std::ssize(sources);
+  }
+
   OutputState& output_;
-  TakeNames& broken_;
   Replacement replacement_;
 };
+
+/// Removes what is left of those takes, since a salvo happens whole or not at all.
+void call_off_rest(ScheduleState& state, const TakeNames& broken) {
+  for (auto& [id, output] : state.outputs) {
+    for (const TakeName& take : broken) {
+      const auto cut = output.cuts.find(take.frame);
+      if (cut == output.cuts.end() || cut == output.cuts.begin() || cut->second.name_at(take.frame) != take)
+        continue;
+      output.cuts.erase(cut);
+      carry_forward(output, take.frame);
+    }
+  }
+}
+
+/// What an output is left on is known only once every salvo has been called off. The replacements arrive from
+/// `cold` on.
+void run(std::vector<Sweep>& sweeps, ScheduleState& state, FrameNumber tick, std::uint64_t version,
+         FrameNumber cold, TakeNames broken = {}) {
+  const FrameNumber open = first_unleased_frame(state.leases, state.rate, tick);
+  for (Sweep& sweep : sweeps) sweep.cancel(open, broken);
+  call_off_rest(state, broken);
+  if (!broken.empty()) keep_all_in_step(state, tick);
+  for (Sweep& sweep : sweeps) sweep.cut_away(version, std::max(open, cold));
+}
 
 /// A level that is added follows, in every cut so far.
 void set_sound_levels(OutputState& output, std::size_t sound_levels) {
@@ -96,23 +116,20 @@ void set_sound_levels(OutputState& output, std::size_t sound_levels) {
   output.sound_levels = static_cast<Level>(sound_levels);
 }
 
-/// Ends the breakaways of the sound levels that are no longer the same.
-void reshape(OutputState& output, const OutputShape& shape, const Adopt& adopt, FrameNumber open,
-             TakeNames& broken) {
+/// Adds a sweep of the breakaways on the sound levels that are no longer the same.
+void mark_levels(OutputState& output, const OutputShape& shape, std::uint64_t version,
+                 std::vector<Sweep>& sweeps) {
   // A release that kept no marks has run the very file that is now adopted.
   const std::vector<LevelMark> before =
       output.marks.size() == output.sound_levels ? output.marks : shape.sound;
   output.marks = shape.sound;
-  if (loses_a_level(before, shape.sound)) {
-    output.levels_since = adopt.version;
-    const std::size_t layers = output.layers();
-    Sweep(output, broken, [&](Level level, Id source) {
-      return level < layers || source == kFollow || is_same_level(before, shape.sound, level - layers)
-                 ? kNotNamed
-                 : kFollow;
-    }).run(adopt.version, open, adopt.cold);
-  }
-  set_sound_levels(output, shape.sound.size());
+  if (!loses_a_level(before, shape.sound)) return;
+  output.levels_since = version;
+  sweeps.emplace_back(output, [before, &shape, layers = output.layers()](Level level, Id source) {
+    return level < layers || source == kFollow || is_same_level(before, shape.sound, level - layers)
+               ? kNotNamed
+               : kFollow;
+  });
 }
 
 void change_file(ScheduleState& state, FrameNumber tick, FrameNumber frame, std::uint64_t file) {
@@ -132,7 +149,7 @@ bool is_well_formed(const Adopt& adopt) {
          });
 }
 
-TakeNames adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   Adoption& adoption = state.adoption;
   adoption.coming.reset();
   state.rate = adopt.rate;
@@ -155,6 +172,7 @@ TakeNames adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt
     for (auto cut = cuts.lower_bound(open); cut != cuts.end(); ++cut) note_loss(*cut, broken);
   }
   std::erase_if(state.outputs, ends);
+  std::vector<Sweep> sweeps;
   for (const auto& [id, shape] : adopt.outputs) {
     if (shape.initial.empty()) continue;
     const auto [entry, is_new] = state.outputs.try_emplace(id);
@@ -164,12 +182,15 @@ TakeNames adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt
       output.warm_from = adopt.cold;
       output.first_frame = open;
     }
-    reshape(output, shape, adopt, open, broken);
+    mark_levels(output, shape, adopt.version, sweeps);
   }
   for (auto& [id, output] : state.outputs) output.removals = removals_of(id);
   if (adopt.leaders) adopt_leaders(state, tick, std::max(open, adopt.cold), *adopt.leaders);
+  run(sweeps, state, tick, adopt.version, adopt.cold, std::move(broken));
+  for (const auto& [id, shape] : adopt.outputs) {
+    if (!shape.initial.empty()) set_sound_levels(state.outputs.at(id), shape.sound.size());
+  }
   note_adoption(state, adopt);
-  return broken;
 }
 
 }  // namespace
@@ -185,13 +206,13 @@ bool has_shape(const ScheduleState& state, Id output, const OutputShape& shape) 
          held->sound_levels == shape.sound.size() && held->marks == shape.sound;
 }
 
-TakeNames apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
+void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   Adoption& adoption = state.adoption;
-  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return {};
+  if (!adoption.is_before(adopt.version) || !is_well_formed(adopt)) return;
   if (!adopt.instalment) return adopt_whole(state, tick, adopt);
   if (adopt.instalment->follows != adoption.version ||
       (adoption.coming && adoption.coming->version > adopt.version))
-    return {};
+    return;
   Adopt so_far = adopt;
   if (adoption.coming && adoption.coming->version == adopt.version) {
     so_far.outputs.merge(adoption.coming->outputs);
@@ -199,42 +220,27 @@ TakeNames apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   }
   if (so_far.outputs.size() >= adopt.instalment->outputs) return adopt_whole(state, tick, so_far);
   adoption.coming = std::move(so_far);
-  return {};
 }
 
-TakeNames apply(ScheduleState& state, FrameNumber tick, const Review& review) {
+void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
   Adoption& adoption = state.adoption;
-  if (review.version != adoption.version || adoption.reviewed || !is_frame(review.cold)) return {};
+  if (review.version != adoption.version || adoption.reviewed || !is_frame(review.cold)) return;
   if (!review.has_more) adoption.reviewed = tick;
   if (!review.objections.empty()) adoption.objections = review.objections;
 
   std::map<Id, std::map<std::pair<Level, Id>, Id>> by_output;
   for (const Misfit& misfit : review.misfits)
     by_output[misfit.output][{misfit.level, misfit.source}] = misfit.replacement;
-  TakeNames broken;
+  std::vector<Sweep> sweeps;
   for (const auto& [id, replacements] : by_output) {
     OutputState* output = lookup(state.outputs, id);
     if (output == nullptr) continue;
-    Sweep(*output, broken, [&replacements = replacements](Level level, Id source) {
+    sweeps.emplace_back(*output, [&replacements = replacements](Level level, Id source) {
       const Id* replacement = lookup(replacements, std::pair(level, source));
       return replacement != nullptr ? *replacement : kNotNamed;
-    }).run(review.version, first_unleased_frame(state.leases, state.rate, tick), review.cold);
+    });
   }
-  keep_all_in_step(state, tick);
-  return broken;
-}
-
-void call_off_rest(ScheduleState& state, FrameNumber tick, const TakeNames& broken) {
-  if (broken.empty()) return;
-  for (auto& [id, output] : state.outputs) {
-    for (const TakeName& take : broken) {
-      const auto cut = output.cuts.find(take.frame);
-      if (cut == output.cuts.end() || cut == output.cuts.begin() || cut->second.name_at(take.frame) != take)
-        continue;
-      output.cuts.erase(cut);
-      carry_forward(output, take.frame);
-    }
-  }
+  run(sweeps, state, tick, review.version, review.cold);
   keep_all_in_step(state, tick);
 }
 

@@ -93,11 +93,9 @@ struct Adoption {
 /// Whether an Adopt may leave that shape out.
 bool has_shape(const ScheduleState& state, Id output, const OutputShape& shape);
 
-/// Each of these does nothing if it has come too late. It returns the takes from which it has removed a cut.
-TakeNames apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt);
-TakeNames apply(ScheduleState& state, FrameNumber tick, const Review& review);
-/// Removes what is left of those, since a salvo happens whole or not at all.
-void call_off_rest(ScheduleState& state, FrameNumber tick, const TakeNames& broken);
+/// Each of these does nothing if it has come too late.
+void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt);
+void apply(ScheduleState& state, FrameNumber tick, const Review& review);
 
 /// Whether the command would use what a proposed file takes away, or names a sound level that has become
 /// another since its sender's version.

@@ -181,10 +181,10 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
   if (batch.leaders) learn_leaders(state, tick, *batch.leaders);
   if (batch.adopt || batch.follows_another_log) {
     number_rows(state, tick);
-    if (batch.adopt) call_off_rest(state, tick, apply(state, tick, *batch.adopt));
+    if (batch.adopt) apply(state, tick, *batch.adopt);
     note_outputs(state, tick, batch.follows_another_log);
   }
-  if (batch.review) call_off_rest(state, tick, apply(state, tick, *batch.review));
+  if (batch.review) apply(state, tick, *batch.review);
   for (const catalogue::Entry& entry : batch.catalogue) catalogue::apply(state.catalogue, tick, entry);
   if (batch.lead) state.lead = std::clamp(*batch.lead, 0ns, kMaxLead);
   std::vector<Answer> answers;

@@ -84,6 +84,19 @@ TEST_F(Adopting, CallsOffAllOfASalvoThatLosesACamera) {
   EXPECT_EQ(on_air(kOut3, frame), camera(9));
 }
 
+TEST_F(Adopting, CutsAwayFromACameraThatOnlyACalledOffSalvoWouldHaveLeft) {
+  press("anna", exact(kOut1, 8, tick + 100));
+  tick += 200;
+  const FrameNumber frame = tick + 100;
+  press("anna", Take{{{kOut1, {camera(7)}}, {kOut2, {camera(8)}}}, frame, frame, true});
+  ASSERT_EQ(on_air(kOut1, frame - 1), camera(8));
+  ASSERT_EQ(on_air(kOut1, frame), camera(7));
+  enter({.review = Review{state.adoption.version,
+                          frame + 5,
+                          {{kOut1, 0, camera(8), camera(1)}, {kOut2, 0, camera(8), camera(2)}}}});
+  EXPECT_EQ(on_air(kOut1, frame + 5), camera(1));
+}
+
 TEST_F(Adopting, IsNotReviewedWhileThereAreMoreMisfits) {
   enter({.adopt = adopt_of(kWith, tick, 5)});
   enter({.review = Review{.version = 5, .cold = tick, .has_more = true}});

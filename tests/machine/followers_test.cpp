@@ -63,6 +63,22 @@ Take booking(Id output, Sources sources) { return {{{output, std::move(sources)}
 
 struct Follower : testing::Test, Pair {};
 
+TEST_F(Follower, KeepsABookingThatOnlyBorrowedACameraWhichIsRemoved) {
+  adopt_leaders({{kFollower, kLeader}});
+  must("anna", Take{{{kLeader, {camera(1), camera(3)}}}});
+  must("ben", Take{{{kFollower, {kBars, kBars}}}});
+  must(
+      "anna",
+      Take{{{kLeader, {camera(7), kNotNamed}}, {kFollower, {camera(8), kNotNamed}}}, kBooked, kBooked, true});
+  ASSERT_EQ(shown(kFollower, kBooked), (Sources{camera(8), camera(3), kFollow}));
+  apply_slot(state, tick, 0,
+             {.review = Review{state.adoption.version,
+                               tick + kColdFrames,
+                               {{kLeader, 1, camera(3), camera(2)}, {kFollower, 1, camera(3), camera(2)}}}});
+  EXPECT_EQ(shown(kLeader, kBooked), (Sources{camera(7), camera(2), kFollow}));
+  EXPECT_EQ(shown(kFollower, kBooked), (Sources{camera(8), camera(2), kFollow}));
+}
+
 TEST_F(Follower, GoesAlongThoughTheTakeNamesItsSoundOrOneLayer) {
   must("anna", Take{{{kLeader, {camera(3), camera(4)}}, {kFollower, {kNotNamed, kBars, kFrench}}}});
   EXPECT_EQ(shown(kFollower, tick), (Sources{camera(3), kBars, kFrench}));

@@ -203,17 +203,18 @@ void Adopter::judge(CommandBatch& batch) const {
     return;
   }
   batch.version = show->version;
-  const bool is_asking = show->proposed && (is_adopting ? !has_objected_ : adoption().objections.empty());
+  const bool is_asking = show->proposed && (is_adopting || adoption().objections.empty());
   for (auto judged = batch.commands.begin(); judged != batch.commands.end();) {
     const Command& command = judged->command;
-    if (waits_for_version(*show, command)) {
+    // A dead source is worse than a file that is refused, or than a source that then has to go.
+    judged->is_leaving = is_asking && !command.replaces && would_object(*show, member_.state(), command);
+    // Its own objection may not count, since another router's Adopt may come first.
+    if (waits_for_version(*show, command) || (judged->is_leaving && is_adopting && has_objected_)) {
       judged = batch.commands.erase(judged);
       continue;
     }
     chill_new_sources(is_adopting ? offered_frame_ : frame_of_version(), *judged);
     judged->unknown_camera |= !fits(*show, command);
-    // A dead source is worse than a file that is refused, or than a source that then has to go.
-    judged->is_leaving = is_asking && !command.replaces && would_object(*show, member_.state(), command);
     ++judged;
   }
 }
