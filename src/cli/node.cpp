@@ -6,6 +6,7 @@
 #include "access/token_keeper.h"
 #include "as_run/witness.h"
 #include "cli/commands.h"
+#include "cli/former_shows.h"
 #include "cli/node_process.h"
 #include "desk/api/api_server.h"
 #include "drill/record/instruments.h"
@@ -158,7 +159,7 @@ Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open)
   claim_for_show(records, show.version().show);
   desk.log_witness().keep_in(records);
   Historian historian(desk, show.follows_crash(), show.home().folder());
-  const ApiServer api(desk, historian, platform);
+  const ApiServer api(desk, historian, platform, saved_former_shows(show, platform));
   return process->run(desk, &historian);
 }
 

@@ -5,6 +5,8 @@
 #include <CLI/Error.hpp>
 #include <future>
 
+#include "cli/former_shows.h"
+#include "cli/inherited_connections.h"
 #include "cli/reload.h"
 #include "cli/version_search.h"
 #include "io/metrics_server.h"
@@ -72,7 +74,9 @@ NodeProcess::NodeProcess(NodeShow& show, const drill::Instruments& instruments, 
       config_(show.self()),
       keyring_(load_bundle(*show.show(), config_)),
       host_(config_, platform(), instruments_.make_observer) {
-  if (config_.nmos.listen.is_set()) nmos_.emplace(show.show(), config_.id, platform());
+  if (!config_.nmos.listen.is_set()) return;
+  inherit_connections(show);
+  nmos_.emplace(show.show(), show.hosts(), config_.id, platform());
 }
 
 NodeSetup NodeProcess::setup(Records& records) {
@@ -158,6 +162,8 @@ NodeShow::Step NodeProcess::serve(Node& node) {
 
 NodeShow::Step NodeProcess::take_version(Node& node, const Version& version) {
   const ShowPtr before = show_.show();
+  if (config_.role == Role::kDesk && version.number > show_.version().number)
+    save_former_version(show_.records(), show_.version(), platform().wall());
   const Step step = show_.take(version);
   tell_up();
   if (step == Step::kReload) use_show(node);
@@ -191,7 +197,7 @@ void NodeProcess::use_show(Node& node) {
   const ShowPtr show = show_.show();
   prepare(*show);
   node.reload(show);
-  nmos_ ? nmos_->reload(show) : reload_services(show);
+  nmos_ ? nmos_->reload(show, show_.hosts()) : reload_services(show);
 }
 
 void NodeProcess::ask_catalogue(Node& node) {

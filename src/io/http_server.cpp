@@ -1,6 +1,7 @@
 #include "io/http_server.h"
 
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/write.hpp>
 #include <list>
@@ -28,6 +29,8 @@ constexpr Duration kResponseTime = 30s;
 constexpr Duration kLingerTime = 1s;
 /// A request that follows a TLS handshake this closely was waiting for it. A later one found it ready.
 constexpr Duration kLongestRoundTrip = 300ms;
+/// For a client's machine to act on an acknowledgement.
+constexpr Duration kTurnaround = 10ms;
 constexpr std::size_t kReadBytes = 4096;
 constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
 /// Keeps old pictures from queueing in the kernel, where a newer one cannot replace them.
@@ -133,6 +136,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     } else {
       co_await respond(std::move(response), parser.keep_alive(), is_head);
     }
+    quiet_since_ = ArrivedAt::clock::now();
     allow(kIdleTime);
     co_return parser.keep_alive();
   }
@@ -182,8 +186,30 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
         message.body(),          arrived,          tcp().remote_endpoint(gone).address().to_string()};
     is_known_ = server_->handler.knows(request);
     mark_active();
+    if (server_->handler.is_void_if_abandoned(request, arrival_at(stream_) - quiet_since_)) {
+      if (co_await has_hung_up()) {
+        server_->handler.count_refusal("abandoned");
+        co_return error_response(503, "it may have been held up, and its client has closed the connection");
+      }
+    }
     const Ask ask = [&](Reply reply) { server_->handler.handle(request, std::move(reply)); };
     co_return co_await await_reply(ask);
+  }
+
+  /// After an outage, TCP sends a close only once the bytes before it have been acknowledged.
+  asio::awaitable<bool> has_hung_up() {
+    const auto read_info = [this] {
+      tcp_info info{};
+      socklen_t size = sizeof info;
+      getsockopt(tcp().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+      return info;
+    };
+    constexpr int kOn = 1;
+    setsockopt(tcp().native_handle(), IPPROTO_TCP, TCP_QUICKACK, &kOn, sizeof kOn);
+    const Duration round_trip = std::min<Duration>(read_info().tcpi_rtt * 1us, kLongestRoundTrip);
+    asio::steady_timer timer(tcp().get_executor(), 2 * round_trip + kTurnaround);
+    co_await timer.async_wait(asio::use_awaitable);
+    co_return read_info().tcpi_state != TCP_ESTABLISHED;
   }
 
   asio::awaitable<Outcome> await_reply(const Ask& ask) {
@@ -285,6 +311,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   Stream stream_;
   bool is_known_ = false;  ///< By its last request.
   ArrivedAt opened_ = arrival_at(stream_);
+  ArrivedAt quiet_since_ = opened_;  ///< The last response.
   ArrivedAt held_by_handshake_until_ = ArrivedAt::min();
   asio::steady_timer watchdog_{stream_.get_executor()};
   beast::flat_buffer buffer_{kMaxUnparsedBytes};

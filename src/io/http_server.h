@@ -43,6 +43,9 @@ class Handler {
   virtual bool knows(const Request& /*request*/) const { return false; }
   /// The request has no body yet. One that may be larger than usual may also take longer.
   virtual std::size_t body_limit(const Request& /*request*/) const { return kMaxBodyBytes; }
+  /// Whether to refuse the request if its client has hung up. It is a few round trips until that is known.
+  /// The network may have held it up for as long as its connection was `quiet`.
+  virtual bool is_void_if_abandoned(const Request& /*request*/, Duration /*quiet*/) const { return false; }
   /// The server itself has turned a client away. The cause is a fixed word, such as "too_slow".
   virtual void count_refusal(std::string_view cause) = 0;
 };

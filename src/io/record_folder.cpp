@@ -66,6 +66,11 @@ std::optional<Buffer> RecordFolder::read(const fs::path& folder, std::string_vie
   return sealed ? std::optional(std::move(sealed->value)) : std::nullopt;
 }
 
+fs::file_time_type RecordFolder::saved_at(const fs::path& folder, std::string_view name) {
+  std::error_code missing;
+  return fs::last_write_time(file_of(folder, std::string(name)), missing);
+}
+
 std::optional<Buffer> RecordFolder::get(std::string_view name) const {
   const std::scoped_lock lock(mutex_);
   return records_.get(name);

@@ -18,6 +18,9 @@ class RecordFolder final : public Records {
   /// One record, without the others being read.
   static std::optional<Buffer> read(const std::filesystem::path& folder, std::string_view name);
 
+  /// When it was last put. The earliest time if it is missing.
+  static std::filesystem::file_time_type saved_at(const std::filesystem::path& folder, std::string_view name);
+
   std::optional<Buffer> get(std::string_view name) const override;
   std::vector<std::string> names(std::string_view prefix) const override;
   void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;

@@ -54,7 +54,7 @@ PatchBay::PatchBay(ShowPtr show, Id self, Machine machine, Save save)
 
 /// By way of the record, so that a reload and a restart end alike.
 void PatchBay::reload(ShowPtr show, Machine machine) {
-  Record before = record_of(active_, staged_, called_off_);
+  Record before = file_ ? record_of(active_, staged_, called_off_) : Record();
   file_ = std::move(show);
   machine_ = std::move(machine);
   std::vector<std::string> were_scheduled;
@@ -70,6 +70,7 @@ void PatchBay::reload(ShowPtr show, Machine machine) {
   active_.clear();
   replaced_.clear();
   called_off_.clear();
+  note_ended_legs(before);
   take_up(before);
   for (const std::string& key : were_scheduled) {
     if (!is_scheduled(key))
@@ -81,6 +82,8 @@ void PatchBay::reload(ShowPtr show, Machine machine) {
 
 void PatchBay::restore(const std::string& record) {
   Record saved(record);
+  ended_.restore(saved);
+  note_ended_legs(saved);
   take_up(saved);
   settle();
   if (!saved.damage().empty()) throw Refusal(saved.damage());
@@ -93,8 +96,8 @@ bool PatchBay::follow(std::string_view twins_record, ShowTime now) {
   PatchBay own = *this;
   PatchBay next = own;
   const Duration lag = now - told.written_at().value_or(now);
-  std::vector<std::string> keys = next.take_up(told, lag);
-  while (own.refuse_one_of(next, told)) keys = (next = own).take_up(told, lag);
+  std::vector<std::string> keys = next.take_up(told, lag, ended_);
+  while (own.refuse_one_of(next, told)) keys = (next = own).take_up(told, lag, ended_);
   for (const std::string& key : keys) {
     const bool is_refused_now = own.called_off_.at(key) != called_off_.at(key);
     if (!is_refused_now) next.troubles_.erase(key);
@@ -111,11 +114,26 @@ bool PatchBay::follow(std::string_view twins_record, ShowTime now) {
   return is_news;
 }
 
-std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
+void PatchBay::note_ended_legs(const Record& before) {
+  // A file that is older than the record has ended nothing.
+  if (twin() == Id{} || is_provisional(*file_) || file_->version < before.version()) return;
+  LegOrders legs = before.legs_lacking_in(streams_);
+  // The twin's copy of a connection may have a slightly later order.
+  for (auto& [leg, order] : legs) order += kToCancel;
+  ended_.add(twin(), legs);
+}
+
+std::vector<std::string> PatchBay::take_up(Record& record, Duration lag, const EndedLegs& ended) {
   std::vector<std::string> keys;
   for (const Stream& stream : streams_) {
     CalledOff& called_off = called_off_[stream.key];
     called_off.add(record.called_off(stream));
+    std::optional<Connection> next = record.find(stream, Part::kScheduled);
+    if (next && ended.covers(twin(), stream, *next)) {
+      called_off.add(start_of(next->order), cancel_of(start_of(next->order)));
+    } else if (next) {
+      ended.overrule(twin(), stream, *next);
+    }
     const auto is_void = [&](const auto& request) {
       return request.activation.is_scheduled() && called_off.covers(request.order);
     };
@@ -128,6 +146,7 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
     for (const Part part : {Part::kReplaced, Part::kActive}) {
       auto made = record.find(stream, part);
       if (!made || is_void(*made)) continue;
+      ended.overrule(twin(), stream, *made);
       if (Connection* const own = lookup(active_, stream.key); own != nullptr && part == Part::kActive) {
         const Connection before = *own;
         if (own->complete_from(*made)) keys.push_back(stream.key);
@@ -137,8 +156,7 @@ std::vector<std::string> PatchBay::take_up(Record& record, Duration lag) {
       if (is_scheduled(stream.key) && staged_[stream.key].order < made->order) staged_.erase(stream.key);
       set_active(keys.emplace_back(stream.key), *made);
     }
-    if (auto next = record.find(stream, Part::kScheduled);
-        next && !is_void(*next) && next->order > last_order(stream)) {
+    if (next && !is_void(*next) && next->order > last_order(stream)) {
       next->activation.time = std::max(next->activation.time + lag, ShowTime());
       staged_[keys.emplace_back(stream.key)] = {to_json(stream, *next), next->activation, next->order};
     }
@@ -321,6 +339,7 @@ Record PatchBay::record_of(const Connections& active, const Batch& staged,
       record.add(stream, Part::kScheduled, next->connection(stream));
     record.add(stream, called_off.at(stream.key));
   }
+  if (twin() != Id{}) record.add(ended_.orders(), file_->version);
   return record;
 }
 
@@ -353,7 +372,8 @@ PatchBay::Staged PatchBay::stage(const Stream& stream, const Json& body, const B
   if (is_scheduled(stream.key)) next.order = last_order(stream) + kToCancel;
   if (next.activation.mode != Mode::kNone)
     next.order =
-        std::max(now, std::max(last_order(stream), called_off_.at(stream.key).last()) + kToNextRequest);
+        std::max(now, std::max({last_order(stream), called_off_.at(stream.key).last(), ended_.last()}) +
+                          kToNextRequest);
   return next;
 }
 

@@ -1,6 +1,7 @@
 // What is staged, scheduled and active on all of a node's streams (IS-05). It has no socket, clock or disk.
 #pragma once
 
+#include "nmos/ended_legs.h"
 #include "nmos/record.h"
 #include "nmos/refusal.h"
 #include "node/status.h"
@@ -96,7 +97,11 @@ class PatchBay {
   bool commit(const Connections& active, Batch staged, CalledOffs called_off, const Batch& batch,
               Refusals& refusals);
   /// Returns the keys of the streams of which it had later news. A scheduled time is put off by `lag`.
-  std::vector<std::string> take_up(Record& record, Duration lag = {});
+  /// `ended` is for a twin's record.
+  std::vector<std::string> take_up(Record& record, Duration lag = {}, const EndedLegs& ended = {});
+  /// Of a record of this node's own, from before the present show file.
+  void note_ended_legs(const Record& before);
+  Id twin() const { return file_->nodes.at(self_).twin; }
   /// The scheduled activations of that stream that this node or its twin has not made.
   CalledOff unmade(const Stream& stream, Record& told) const;
   /// Of the activations that are made in `merged`, but were not by both twins, calls off the first that
@@ -126,6 +131,7 @@ class PatchBay {
   Connections replaced_;
   std::vector<SentStream> in_use_elsewhere_;  ///< As last heard.
   CalledOffs called_off_;                     ///< It has every stream.
+  EndedLegs ended_;
   ShowPtr connected_;
   std::string saved_;
   std::string save_error_;

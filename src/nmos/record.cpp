@@ -13,6 +13,7 @@ namespace {
 constexpr int kFormat = 1;
 /// The saved text has every entry a second time, so that damage in one place loses none.
 constexpr const char* kCopies = "streams_again";
+constexpr const char* kEndedLegs = "ended/legs";
 
 std::string key_of(const Stream& stream, Record::Part part) {
   constexpr std::array kEndings{"", " scheduled", " replaced"};
@@ -35,20 +36,45 @@ std::string format_and_rate(const Stream& stream, Rate rate) {
   return fmt::format("{} at {}", text_of(stream.format), rate.to_string());
 }
 
+/// Whether the two have one host name and port, whatever address the name has had.
+bool have_one_host(const LegInFile& then, const LegInFile& now) {
+  if (std::ranges::find_first_of(then.hosts, now.hosts) == then.hosts.end()) return false;
+  const Address one = Address::parse(then.to).value();
+  const Address other = Address::parse(now.to).value();
+  return one.port == other.port && one.v6 == other.v6;
+}
+
+/// What was left at a host name's address goes along with the name.
+Json following_its_host(Json params, const LegInFile& then, const LegInFile& now) {
+  if (then.to == now.to) return params;
+  for (const char* key : {"destination_ip", "multicast_ip", "interface_ip"}) {
+    if (params.contains(key) && params[key] == Address::parse(then.to).value().ip_string())
+      params[key] = Address::parse(now.to).value().ip_string();
+  }
+  return params;
+}
+
 /// To write in the source that a sender already has, or to leave it out, does not change the leg.
 bool is_same_leg(const Stream& stream, std::size_t leg, LegInFile then, const Json& params) {
   const LegInFile& now = stream.in_file[leg];
   if (stream.is_sender() && (then.from.empty() || now.from.empty()) &&
       params.at("source_ip") == stream.legs[leg].source.value().ip_string())
     then.from = now.from;
-  return then == now;
+  return (then.to == now.to || have_one_host(then, now)) && then.from == now.from &&
+         then.interface == now.interface;
 }
 
-LegInFile read_words(const std::string& words) {
+std::string line_of(const LegInFile& words) {
+  return fmt::format("{},{},{}", words.to, words.from, words.interface);
+}
+
+LegInFile read_words(const Json& entry, std::size_t leg) {
+  const std::string words = entry.at("in_file").at(leg);
   const std::size_t first = words.find(',');
   const std::size_t second = words.find(',', first + 1);
   if (second == std::string::npos) throw Refusal("a leg lacks its address, source or interface");
-  return {words.substr(0, first), words.substr(first + 1, second - first - 1), words.substr(second + 1)};
+  return {words.substr(0, first), words.substr(first + 1, second - first - 1), words.substr(second + 1),
+          entry.value("hosts", Json::object()).value(std::to_string(leg), std::set<std::string>())};
 }
 
 Json entry_of(const Stream& stream, const Connection& connection) {
@@ -60,7 +86,8 @@ Json entry_of(const Stream& stream, const Connection& connection) {
   if (!connection.unconnected.empty()) entry["unconnected"] = connection.unconnected;
   for (std::size_t leg = 0; leg < stream.legs.size(); ++leg) {
     const LegInFile& words = stream.in_file[leg];
-    entry["in_file"].push_back(fmt::format("{},{},{}", words.to, words.from, words.interface));
+    entry["in_file"].push_back(line_of(words));
+    if (!words.hosts.empty()) entry["hosts"][std::to_string(leg)] = words.hosts;
     // It must not be tied to the address that stands for the wildcard today.
     if (stream.legs[leg].is_at_any_address && connection.legs[leg].interface == stream.legs[leg].interface)
       entry["active"]["transport_params"][leg]["interface_ip"] = "auto";
@@ -79,8 +106,9 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
     unconnected.insert(leg);
     for (std::size_t then = 0; then < in_file.size(); ++then) {
       const Json& params = active.at("transport_params").at(then);
-      if (!is_same_leg(stream, leg, read_words(in_file[then]), params)) continue;
-      legs[leg] = params;
+      const LegInFile words = read_words(entry, then);
+      if (!is_same_leg(stream, leg, words, params)) continue;
+      legs[leg] = following_its_host(params, words, stream.in_file[leg]);
       kept.insert(leg);
       if (!were_unconnected.contains(then)) unconnected.erase(leg);
       // The release whose entries have no order wrote loopback for a wildcard.
@@ -112,7 +140,16 @@ std::optional<Connection> read_entry(const Stream& stream, Record::Part part, co
   return connection;
 }
 
+/// The same at both twins.
+std::string name_of_leg(const std::string& key, const LegInFile& words) {
+  return kin_of(key.substr(0, key.find(' '))) + " " + line_of(words);
+}
+
 }  // namespace
+
+std::string name_of_leg(const Stream& stream, std::size_t leg) {
+  return name_of_leg(stream.key, stream.in_file.at(leg));
+}
 
 Record::Record(std::string_view text) {
   try {
@@ -122,6 +159,7 @@ Record::Record(std::string_view text) {
       return;
     }
     if (json.contains("now")) written_at_ = ShowTime(read_time(json["now"]));
+    if (json.contains("version")) version_ = json["version"];
     take_entries(json.at("streams"));
     if (json.contains(kCopies)) take_entries(json[kCopies]);
   } catch (const std::exception&) {
@@ -202,11 +240,56 @@ CalledOff Record::called_off(const Stream& stream) {
   return called_off;
 }
 
+void Record::add(const LegOrders& ended, std::uint64_t version) {
+  if (!entries_.empty()) version_ = version;
+  if (ended.empty()) return;
+  Json entry;
+  for (const auto& [leg, order] : ended) entry[leg] = time_text(order);
+  entries_.emplace(kEndedLegs, std::pair(kEndedLegs, std::move(entry)));
+}
+
+LegOrders Record::ended_legs() {
+  LegOrders ended;
+  read({.name = "ended legs"}, kEndedLegs, [&](const Json& entry) {
+    for (const auto& leg : entry.items()) ended[leg.key()] = ShowTime(read_time(leg.value()));
+  });
+  return ended;
+}
+
+LegOrders Record::legs_lacking_in(std::span<const Stream> streams) const {
+  std::multimap<std::string, const Stream*> by_kin;
+  for (const Stream& stream : streams) by_kin.emplace(kin_of(stream.key), &stream);
+  LegOrders lacking;
+  const auto take = [&](const std::string& key, const Json& entry, std::size_t then) {
+    if (entry.value("unconnected", std::set<std::size_t>()).contains(then)) return;
+    const LegInFile words = read_words(entry, then);
+    for (auto [kin, end] = by_kin.equal_range(kin_of(key.substr(0, key.find(' ')))); kin != end; ++kin) {
+      for (std::size_t leg = 0; leg < kin->second->legs.size(); ++leg) {
+        if (is_same_leg(*kin->second, leg, words, entry.at("active").at("transport_params").at(then))) return;
+      }
+    }
+    ShowTime& order = lacking[name_of_leg(key, words)];
+    order = std::max(order, ShowTime(read_time(entry.at("order"))));
+  };
+  for (const auto& [kin, keyed] : entries_) {
+    const auto& [key, entry] = keyed;
+    try {
+      if (key == kEndedLegs || entry.contains("spans") || entry.at("in_file").size() != 2) continue;
+      for (const std::size_t leg : {0, 1}) take(key, entry, leg);
+    } catch (const std::exception&) {
+      continue;  // `find` tells of damage.
+    }
+  }
+  return lacking;
+}
+
 std::string Record::text(std::optional<ShowTime> now) const {
   Json json{{"format", kFormat}, {"streams", Json::object()}};
   if (now) json["now"] = time_text(*now);
+  if (version_ > 0) json["version"] = version_;
   for (const auto& [kin, keyed] : entries_) {
     const auto& [key, entry] = keyed;
+    if (now && key == kEndedLegs) continue;
     json["streams"][key] = entry;
     json["streams"][key]["check"] = check_of(key, entry);
   }

@@ -1,10 +1,18 @@
 // The text in which a node saves its connections, and tells them to its twin.
 #pragma once
 
+#include <span>
+
 #include "nmos/called_off.h"
 #include "nmos/connection.h"
 
 namespace framelock::nmos {
+
+/// By `name_of_leg`, the order of each leg's last connection.
+using LegOrders = std::map<std::string, ShowTime>;
+
+/// It has the show file's words, so a leg that is edited gets another.
+std::string name_of_leg(const Stream& stream, std::size_t leg);
 
 class Record {
  public:
@@ -21,11 +29,17 @@ class Record {
   std::optional<Connection> find(const Stream& stream, Part part);
   void add(const Stream& stream, const CalledOff& called_off);
   CalledOff called_off(const Stream& stream);
+  /// To be added last, with the version of the show that the entries are of. A twin is not told of `ended`.
+  void add(const LegOrders& ended, std::uint64_t version);
+  LegOrders ended_legs();
+  /// The connected legs of twins that none of those streams has.
+  LegOrders legs_lacking_in(std::span<const Stream> streams) const;
   /// With `now`, a twin can set the scheduled times by its own clock.
   std::string text(std::optional<ShowTime> now = {}) const;
 
   /// The `now` that it was written with.
   std::optional<ShowTime> written_at() const { return written_at_; }
+  std::uint64_t version() const { return version_; }
   /// Empty if nothing was lost.
   const std::string& damage() const { return damage_; }
 
@@ -38,6 +52,7 @@ class Record {
   /// Each is a key and its entry. They are by `kin_of` the key.
   std::multimap<std::string, std::pair<std::string, Json>> entries_;
   std::optional<ShowTime> written_at_;
+  std::uint64_t version_ = 0;
   std::string damage_;
 };
 

@@ -58,7 +58,7 @@ http::Response held_up_response() {
   return refusal_response(Refusal("it was held up, and another change has come meanwhile", 503));
 }
 
-Machine this_machine() {
+Machine this_machine(HostTable hosts) {
   const auto address_toward = [](const Address& to, const std::string& interface) -> std::optional<Address> {
     try {
       return rtp::origin_toward(to, interface).address;
@@ -66,7 +66,7 @@ Machine this_machine() {
       return std::nullopt;
     }
   };
-  return {list_interfaces(), address_toward};
+  return {list_interfaces(), address_toward, std::move(hosts)};
 }
 
 }  // namespace
@@ -75,11 +75,11 @@ Machine this_machine() {
 /// any may be slow to answer.
 class Server::Parts final : private http::Handler {
  public:
-  Parts(ShowPtr show, Id self, const Platform& platform)
+  Parts(ShowPtr show, HostTable hosts, Id self, const Platform& platform)
       : platform_(platform),
         config_(show->nodes.at(self).nmos),
         file_(std::move(show)),
-        bay_(new_bay(self, this_machine())) {
+        bay_(new_bay(self, this_machine(std::move(hosts)))) {
     const http::Headers cors{{"access-control-allow-origin", "*"},
                              {"access-control-allow-methods", "GET, PUT, POST, PATCH, HEAD, OPTIONS"},
                              {"access-control-allow-headers", "Content-Type, Accept"}};
@@ -112,14 +112,16 @@ class Server::Parts final : private http::Handler {
     unregister();
   }
 
-  void reload(const ShowPtr& show) {
+  void reload(const ShowPtr& show, const HostTable& hosts) {
     registry_thread_.post([this] { registration_.forget_refusals(); });
-    thread_.post([this, show] {
+    thread_.post([this, show, hosts] {
+      Machine machine = bay_.machine();
+      machine.hosts = hosts;
       if (is_provisional(*std::exchange(file_, show))) {
-        bay_ = new_bay(bay_.node().id, bay_.machine());
+        bay_ = new_bay(bay_.node().id, std::move(machine));
         restore();
       } else {
-        bay_.reload(file_, bay_.machine());
+        bay_.reload(file_, std::move(machine));
       }
       poll();
     });
@@ -197,6 +199,12 @@ class Server::Parts final : private http::Handler {
       thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
       passes_over_until_ = neighbours_.passes_over_until();
     });
+  }
+
+  /// A network that was down delivers it late, when its client may have made another change, here or at the
+  /// twin.
+  bool is_void_if_abandoned(const http::Request& request, Duration quiet) const override {
+    return quiet > kClientsPatience && is_accepted_change(bay_.node(), request);
   }
 
   /// Requests that waited together, through a pause, come in any order.
@@ -302,7 +310,7 @@ class Server::Parts final : private http::Handler {
   /// Interfaces and routes may come up after the node.
   void survey() {
     try {
-      Machine machine = this_machine();
+      Machine machine = this_machine(bay_.machine().hosts);
       if (machine.interfaces == bay_.machine().interfaces &&
           streams_of(*file_, bay_.node().id, machine) == bay_.streams())
         return;
@@ -455,15 +463,15 @@ class Server::Parts final : private http::Handler {
   Latest<std::string> twin_trouble_;
 };
 
-Server::Server(ShowPtr show, Id self, const Platform& platform)
-    : parts_(std::make_unique<Parts>(std::move(show), self, platform)) {}
+Server::Server(ShowPtr show, HostTable hosts, Id self, const Platform& platform)
+    : parts_(std::make_unique<Parts>(std::move(show), std::move(hosts), self, platform)) {}
 Server::~Server() = default;
 
 ShowPtr Server::show() const { return parts_->show(); }
 rtp::AddressHold& Server::hold() const { return parts_->hold(); }
 void Server::start(std::function<void(const ShowPtr&)> connect) { parts_->start(std::move(connect)); }
 void Server::stop() { parts_->stop(); }
-void Server::reload(const ShowPtr& show) { parts_->reload(show); }
+void Server::reload(const ShowPtr& show, const HostTable& hosts) { parts_->reload(show, hosts); }
 void Server::report(Status& status) const { parts_->report(status); }
 
 }  // namespace framelock::nmos

@@ -4,6 +4,7 @@
 #include "io/platform.h"
 #include "node/status.h"
 #include "rtp/address_hold.h"
+#include "show/hosts.h"
 #include "show/show.h"
 
 namespace framelock::nmos {
@@ -11,8 +12,9 @@ namespace framelock::nmos {
 /// Any thread may call the public functions.
 class Server {
  public:
-  /// Restores the connections that were saved. Throws if it cannot listen.
-  Server(ShowPtr show, Id self, const Platform& platform);
+  /// Restores the connections that were saved. Throws if it cannot listen. `hosts` are those that `show` was
+  /// read with.
+  Server(ShowPtr show, HostTable hosts, Id self, const Platform& platform);
   ~Server();
 
   /// With the connections laid over it, for RTP to start on.
@@ -22,7 +24,7 @@ class Server {
   void start(std::function<void(const ShowPtr&)> connect);
   void stop();
 
-  void reload(const ShowPtr& show);
+  void reload(const ShowPtr& show, const HostTable& hosts);
   void report(Status& status) const;
 
  private:

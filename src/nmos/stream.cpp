@@ -14,10 +14,6 @@ std::string key_of(Id id, std::string_view part) {
   return fmt::format("{:08x}/{}", static_cast<std::uint32_t>(id), part);
 }
 
-LegInFile words_for(const Address& to, const std::optional<Address>& from, const std::string& interface) {
-  return {to.to_string(), from ? from->to_string() : "", interface};
-}
-
 class Lister {
  public:
   Lister(const Show& show, Id self, const Machine& machine)
@@ -38,6 +34,15 @@ class Lister {
 
  private:
   using Kind = Stream::Kind;
+
+  LegInFile words_for(const Address& to, const std::optional<Address>& from,
+                      const std::string& interface) const {
+    LegInFile words{to.to_string(), from ? from->to_string() : "", interface};
+    for (const auto& [name, address] : machine_.hosts) {
+      if (address == without_port(to)) words.hosts.insert(name);
+    }
+    return words;
+  }
 
   /// IS-05 has no way to say that there is no route yet.
   Address address_toward(const Address& to, const std::string& interface) const {

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "rtp/origin.h"
+#include "show/hosts.h"
 #include "show/show.h"
 
 namespace framelock::nmos {
@@ -13,6 +15,7 @@ struct Machine {
   std::vector<Interface> interfaces;
   /// This machine's address on the way to that one, through that interface or any. Empty without a route.
   std::function<std::optional<Address>(const Address& to, const std::string& interface)> address_toward;
+  HostTable hosts;  ///< Where the show file's host names are now.
 
   /// Null if none has the address.
   const Interface* interface_with(const Address& address) const;
@@ -37,6 +40,7 @@ struct LegInFile {
   std::string to;
   std::string from;
   std::string interface;
+  std::set<std::string> hosts;  ///< The names that stand for the IP address in `to`.
 
   bool operator==(const LegInFile&) const = default;
 };

@@ -60,6 +60,8 @@ class NodeShow {
   /// Follows host names that have moved, but not away from a peer that `answers` at its present address, nor
   /// to binds that this machine lacks. `names` must not wait.
   Step follow_names(const NameService& names, const std::function<bool(const NodeConfig&)>& answers);
+  /// The address that each host name has in `show()`.
+  HostTable hosts() const { return read_host_table(version_.file.hosts + write_host_table(hosts_.in_use())); }
   std::size_t host_names() const { return hosts_.in_use().size(); }
 
   /// Whether the last reload has been refused. Empty until that is known.

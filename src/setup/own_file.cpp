@@ -38,14 +38,13 @@ bool has_schedules(const fs::path& store) {
 }
 
 /// If `sdp` beside the show file cannot be made, as on a read-only mount, it is in the state folder.
-ShowPtr read_for_node(const Version& version, const LocalSettings& local) {
-  ShowPtr show = read_show(version, local);
-  const NodeConfig* const self = lookup(show->nodes, local.node);
-  const fs::path beside = fs::absolute(local.origin.parent_path() / "sdp").lexically_normal();
+ShowPtr with_writable_sdp(ShowPtr show, const fs::path& origin, Id node) {
+  const NodeConfig* const self = lookup(show->nodes, node);
+  const fs::path beside = fs::absolute(origin.parent_path() / "sdp").lexically_normal();
   if (self == nullptr || self->role != Role::kReceiver || ::access(beside.c_str(), F_OK) == 0 ||
       ::access(beside.parent_path().c_str(), W_OK) == 0)
     return show;
-  const fs::path folder = fs::absolute(state_folder(local.origin) / "sdp").lexically_normal();
+  const fs::path folder = fs::absolute(state_folder(origin) / "sdp").lexically_normal();
   const auto move = [&](fs::path& file) {
     const fs::path within = file.lexically_relative(beside);
     if (!within.empty() && *within.begin() != "..") file = folder / within;
@@ -59,6 +58,10 @@ ShowPtr read_for_node(const Version& version, const LocalSettings& local) {
     }
   }
   return std::make_shared<const Show>(std::move(moved));
+}
+
+ShowPtr read_for_node(const Version& version, const LocalSettings& local) {
+  return with_writable_sdp(read_show(version, local), local.origin, local.node);
 }
 
 }  // namespace
@@ -185,7 +188,7 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
     return values;
   };
   const auto with = [&](const LocalValues& values) -> ShowPtr {
-    if (values.empty() && hosts_.empty()) return plain;
+    if (values.empty() && hosts_.empty()) return with_writable_sdp(plain, path_, node_);
     try {
       return read_for_node(version, {path_, node_, values, write_host_table(hosts_)});
     } catch (const InputError&) {

@@ -28,13 +28,15 @@ http::Headers protective_headers() {
 }  // namespace
 
 struct ApiServer::Parts {
-  Parts(Desk& desk, Historian& historian, const Platform& clock)
+  Parts(Desk& desk, Historian& historian, const Platform& clock,
+        std::deque<DeskHandle::FormerShow> former_shows)
       : context(desk, clock),
         tokens(desk.tokens()),
         viewers(context, desk),
         listeners(context, desk),
         api(context, streams, historian, desk),
         tally(context, desk) {
+    context.desk_handle.recall(std::move(former_shows));
     follow_admissions();
     const ApiConfig& config = desk.self().api;
     const auto certificate = http::serve(
@@ -70,8 +72,9 @@ struct ApiServer::Parts {
   Tally tally;
 };
 
-ApiServer::ApiServer(Desk& desk, Historian& historian, const Platform& clock)
-    : parts_(std::make_unique<Parts>(desk, historian, clock)) {}
+ApiServer::ApiServer(Desk& desk, Historian& historian, const Platform& clock,
+                     std::deque<DeskHandle::FormerShow> former_shows)
+    : parts_(std::make_unique<Parts>(desk, historian, clock, std::move(former_shows))) {}
 ApiServer::~ApiServer() = default;
 
 }  // namespace framelock

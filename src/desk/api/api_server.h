@@ -1,7 +1,6 @@
 #pragma once
 
-#include "desk/desk.h"
-#include "io/platform.h"
+#include "desk/api/desk_handle.h"
 
 namespace framelock {
 
@@ -12,7 +11,9 @@ class Historian;
 /// reloads by itself. Throws if it cannot listen, or cannot read its certificate.
 class ApiServer {
  public:
-  ApiServer(Desk& desk, Historian& historian, const Platform& clock);
+  /// `former_shows` are from before the desk's start.
+  ApiServer(Desk& desk, Historian& historian, const Platform& clock,
+            std::deque<DeskHandle::FormerShow> former_shows = {});
   ~ApiServer();
 
  private:

@@ -44,7 +44,9 @@ class DeskHandle {
   const ShowPtr& show() const { return show_; }
   /// Newest first.
   const std::deque<FormerShow>& former_shows() const { return former_shows_; }
-  /// It knows no show file from before then.
+  /// Those from before its start. Call it before the thread runs.
+  void recall(std::deque<FormerShow> shows) { former_shows_ = std::move(shows); }
+  /// It may have missed show files before then.
   MonoTime started() const { return started_; }
   Snapshot snapshot() const;
   /// Show time, or the host's until the clock has locked.

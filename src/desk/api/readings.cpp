@@ -27,6 +27,8 @@ class Reader {
     std::optional<Press> retry;
     for (auto at = formers.size(); at-- > 0;) {
       const Show& show = *formers[at].show;
+      // A date is in frames of the present rate.
+      if (show.rate != desk_.show()->rate) continue;
       std::optional<Press> press = read_if_possible(show);
       const FrameNumber last_frame = frame_at(show, formers[at].ended);
       if (!press || *press->pressed_frame > last_frame) continue;
@@ -96,7 +98,9 @@ class Reader {
   }
 
   Press read(const Show& show) const {
-    return read_press(show, grant_, type_, body_, desk_.snapshot().frame());
+    const std::optional<ShowTime> time = desk_.snapshot().time;
+    return read_press(show, grant_, type_, body_,
+                      time ? std::optional(show.rate.frame_at(*time)) : std::nullopt);
   }
 
   std::optional<Press> read_if_possible(const Show& show) const try {
