@@ -15,8 +15,9 @@ constexpr int kInFile = 5004;
 constexpr int kDecoder = 6000;
 
 /// The plant, with a second output at the twins, and a third whose first leg is at `third`.
-ShowPtr file(const std::string& second_leg = "239.22.1.1", const std::string& third = "239.21.1.3:5004") {
-  std::string text = replaced(kPlant, "239.22.1.1", second_leg);
+ShowPtr file(const std::string& second_leg = "239.22.1.1", const std::string& third = "239.21.1.3:5004",
+             const std::string& first_leg = "239.21.1.1") {
+  std::string text = replaced(replaced(kPlant, "239.21.1.1", first_leg), "239.22.1.1", second_leg);
   for (const auto& [number, to] : {std::pair(2, std::string("239.21.1.2:5004")), {3, third}}) {
     text += fmt::format(R"([[production.output]]
 name = "out{0}"
@@ -28,8 +29,9 @@ rtp = {{ to = "{1}", from = "10.8.0.5", twin = {{ to = "239.22.2.{0}:5004", from
   return parse_show(text);
 }
 
-const std::array<ShowPtr, 3>& files() {
-  static const std::array kFiles{file(), file("239.22.9.9"), file("239.22.1.1", "239.1.1.1:6000")};
+const std::array<ShowPtr, 4>& files() {
+  static const std::array kFiles{file(), file("239.22.9.9"), file("239.22.1.1", "239.1.1.1:6000"),
+                                 file("239.22.9.9", "239.21.1.3:5004", "239.21.9.9")};
   return kFiles;
 }
 
@@ -259,6 +261,50 @@ TEST_F(TwinsInTurn, AFileThatIsRolledBackWhileOneIsDownCostsNoConnection) {
   reload(kRed, 0);
   start(kBlue);
   EXPECT_EQ(ports(0), all_at(kDecoder));
+}
+
+TEST_F(TwinsInTurn, OneThatReturnsBringsBackNoLegThatAFileEnded) {
+  ASSERT_TRUE(connect(kRed, 0, kDecoder));
+  kill(kBlue);
+  reload(kRed, 1);
+  reload(kRed, 0);
+  start(kBlue);
+  EXPECT_EQ(ports(0), (std::vector{kDecoder, kInFile, kDecoder, kInFile}));
+}
+
+TEST_F(TwinsInTurn, NorAWholeConnectionThoughTheOtherHasRestarted) {
+  ASSERT_TRUE(connect(kRed, 0, kDecoder));
+  kill(kBlue);
+  reload(kRed, 3);
+  kill(kRed);
+  start(kRed);
+  reload(kRed, 0);
+  start(kBlue);
+  EXPECT_EQ(ports(0), all_at(kInFile));
+  ASSERT_TRUE(connect(kBlue, 0, kDecoder));
+  EXPECT_EQ(ports(0), all_at(kDecoder));
+}
+
+TEST_F(TwinsInTurn, NorABookingThatAFileEnded) {
+  ASSERT_TRUE(connect(kRed, 0, kDecoder, 10));
+  kill(kBlue);
+  reload(kRed, 3);
+  reload(kRed, 0);
+  start(kBlue);
+  pass(10s);
+  EXPECT_EQ(ports(0), all_at(kInFile));
+}
+
+TEST_F(TwinsInTurn, AConnectionThatIsMadeAfterAFileEndedOneStays) {
+  ASSERT_TRUE(connect(kRed, 0, kDecoder));
+  kill(kBlue);
+  reload(kRed, 3);
+  reload(kRed, 0);
+  kill(kRed);
+  start(kBlue);
+  ASSERT_TRUE(connect(kBlue, 0, kDecoder + 2));
+  start(kRed);
+  EXPECT_EQ(ports(0), all_at(kDecoder + 2));
 }
 
 TEST_F(TwinsInTurn, AConnectionThatGaveWayAtOneChangesNothingWhileTheOtherHasIt) {
