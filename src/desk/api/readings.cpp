@@ -46,7 +46,7 @@ class Reader {
     try {
       return read_by(*desk_.show(), read(*desk_.show()));
     } catch (const ApiError& error) {
-      if (retry) return {{*std::move(retry)}};
+      if (retry) return predates_the_desk(*retry) ? in_doubt({*retry}) : Readings{{*retry}};
       // The file that could read it may be gone. With no action, the desk calls it `unknown`.
       if (may_lack_a_name(error) && unread.sequence && predates_the_desk(unread)) return {{unread}};
       throw;
