@@ -1,6 +1,6 @@
 # A receiver in a read-only folder wrote no SDP files
 
-**Found by** a test that followed the manual's page on containers.
+**Found by** the test of recovery.
 
 **How it showed.** `rtp_out_setup`, and no file in the state folder.
 

@@ -1,6 +1,6 @@
 # A restarted desk could not read a retry by the file of its first try
 
-**Found by** the tests of retries across new show files.
+**Found by** the test of clients and connectors.
 
 **How it showed.** `unknown`, with every router running: for a dated take of a renamed camera, and for a booking by timecode after a new `fps`, which restarts each desk.
 
