@@ -85,43 +85,42 @@ TEST(Acknowledged, ABookingAndTheRemovalOfItsCameraNeverBothGoThrough) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
-/// A router that hears the others late objects to a preview that they have seen cleared.
+/// One router objects to a preview that another has seen replaced, and the other's entry comes first.
 TEST(Acknowledged, ABookingOutlastsAnObjectionThatDidNotCount) {
   std::set<bool> outcomes;
-  for (Duration lag = 0ms; lag < 2000ms; lag += 40ms) {
+  for (Duration lag = 100ms; lag < 320ms; lag += 20ms) {
     Studio studio(drill::parse_drill(R"(
         video = { mbps = 0.1 }
         venue = [{ name = "v1", cameras = 4 }]
         hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
         network = { delay_ms = 30, loss = 0 }
-        production = [{ name = "home", outputs = 1 }]
-        event = [{ at_s = 0.1, do = "delay", between = ["a", "c"], one_way = true, extra_ms = 200 },
-                 { at_s = 0.1, do = "delay", between = ["b", "c"], one_way = true, extra_ms = 200 }])"));
+        production = [{ name = "home", outputs = 1 }])"));
     studio.world.run_for(3s);
     ASSERT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
     const FrameNumber frame = studio.leaving_in(1h);
     const auto answer = begin_apply(studio, without_camera(text_at(studio), 2));
-    studio.world.run_for(lag);
-    bool is_booked = false;
-    const auto send = [&](const std::string& hub, const Press& press) {
-      studio.desk(hub).post([&, hub, press](MonoTime now) {
-        studio.desk(hub).submit(now, press, [&, hub](const Answer& given) {
-          is_booked |= hub == "c" && given.result == Result::kAck;
+    int booked = 0;
+    int answered = 0;
+    const auto send = [&](const std::string& sender, const Action& action) {
+      const Press press{.operator_name = "anna", .sender = sender, .production = kHome, .action = action};
+      studio.desk().post([&, press](MonoTime now) {
+        studio.desk().submit(now, press, [&, is_booking = press.sender != "anna"](const Answer& given) {
+          booked += is_booking && given.result == Result::kAck ? 1 : 0;
+          answered += is_booking && given.result != Result::kUnknown ? 1 : 0;
         });
       });
     };
-    send("a", {.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(3)}});
-    studio.world.run_for(150ms);
+    studio.world.run_for(lag);
+    send("anna", Preview{to(3)});
+    studio.world.run_for(200ms);
     for (FrameNumber each = frame; each < frame + 8; ++each) {
-      send("c", {.operator_name = "bob",
-                 .sender = fmt::format("bob/{}", each),
-                 .production = kHome,
-                 .action = Take{to(2), each, each, true}});
+      send(fmt::format("anna/{}", each), Take{to(2), each, each, true});
       studio.world.run_for(40ms);
     }
     const bool is_applied = await(studio, answer).result == ApplyResult::kApplied;
     studio.world.run_for(2s);
-    EXPECT_FALSE(is_booked && is_applied) << to_ms(lag);
+    EXPECT_EQ(answered, 8) << to_ms(lag);
+    EXPECT_NE(booked > 0, is_applied) << to_ms(lag);
     outcomes.insert(is_applied);
   }
   EXPECT_EQ(outcomes.size(), 2);
