@@ -186,6 +186,7 @@ The last column names what a later entry has replaced.
 | [soak](soak.md) | An hour of faults, each hard day, a million simulated shows, and stalls that come in slices. | |
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Four drills before and after the fixes of 5.0.0. | |
+| [what-the-bug-round-cost](what-the-bug-round-cost.md) | Five drills before and after the whole round of fixes, and the failures that are not explained. | |
 
 | bugs | |
 | --- | --- |

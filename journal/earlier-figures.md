@@ -2,6 +2,20 @@
 
 [performance.md](../docs/performance.md) has today's, and says how they are measured. **†** marks a run from a round in which the machine's cores waited for the host for over 50 s in all.
 
+## Kestrel at 3.0.0
+`bench/drill_figures.py build/framelock drills/kestrel.toml`, on a 32-core EPYC virtual machine without AVX-512. A busy host kept the cores waiting for over 50 s in all.
+
+| figure | quiet host | busy host |
+| --- | --- | --- |
+| runs that passed | 5 of 5 | **0 of 3** |
+| repeats | 0 in each | 2,126, 4,186, 13,960, and 11,000 to 44,000 frames lost in stalls |
+| press to cut, p99, in ms | 349 to 361 | 372, 415, 690 |
+| bytes that venues sent, over those needed | 2.21 | 2.29, 2.68, 2.53 |
+| GB between hubs | 4.6 to 4.7 | 9.3, 7.0, 9.2 |
+| cores of all nodes | 12.5, 12.5, 12.2, 12.2, 13.0 | 18.1, 18.8, 18.7 |
+
+4.0.0 took [0.85 to 0.93 of 3.0.0's cores](half-the-cores.md#with-the-earlier-workers) on a busy host.
+
 ## Kestrel at 2.0.0
 The first row is from quiet hosts. The later series waited 59, 894 and 1,509 s for the host in its three rounds. `0dc8740` passed five runs of six, and had 6 repeats in the other.
 
