@@ -1,4 +1,6 @@
 // What a client has been told stays true, whichever desk it turns to and whatever file is applied.
+#include <gtest/gtest-spi.h>
+
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -81,6 +83,63 @@ TEST(Acknowledged, ABookingAndTheRemovalOfItsCameraNeverBothGoThrough) {
     outcomes.insert(is_booked);
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+/// One router objects to a preview that another has seen replaced, and the other's entry comes first.
+TEST(Acknowledged, ABookingOutlastsAnObjectionThatDidNotCount) {
+  std::set<bool> outcomes;
+  for (Duration lag = 100ms; lag < 320ms; lag += 20ms) {
+    Studio studio(drill::parse_drill(R"(
+        video = { mbps = 0.1 }
+        venue = [{ name = "v1", cameras = 4 }]
+        hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
+        network = { delay_ms = 30, loss = 0 }
+        production = [{ name = "home", outputs = 1 }])"));
+    studio.world.run_for(3s);
+    ASSERT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
+    const FrameNumber frame = studio.leaving_in(1h);
+    const auto answer = begin_apply(studio, without_camera(text_at(studio), 2));
+    int booked = 0;
+    int answered = 0;
+    const auto send = [&](const std::string& sender, const Action& action) {
+      const Press press{.operator_name = "anna", .sender = sender, .production = kHome, .action = action};
+      studio.desk().post([&, press](MonoTime now) {
+        studio.desk().submit(now, press, [&, is_booking = press.sender != "anna"](const Answer& given) {
+          booked += is_booking && given.result == Result::kAck ? 1 : 0;
+          answered += is_booking && given.result != Result::kUnknown ? 1 : 0;
+        });
+      });
+    };
+    studio.world.run_for(lag);
+    send("anna", Preview{to(3)});
+    studio.world.run_for(200ms);
+    for (FrameNumber each = frame; each < frame + 8; ++each) {
+      send(fmt::format("anna/{}", each), Take{to(2), each, each, true});
+      studio.world.run_for(40ms);
+    }
+    const bool is_applied = await(studio, answer).result == ApplyResult::kApplied;
+    studio.world.run_for(2s);
+    EXPECT_EQ(answered, 8) << to_ms(lag);
+    EXPECT_NE(booked > 0, is_applied) << to_ms(lag);
+    outcomes.insert(is_applied);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST(Acknowledged, KnownBugARetryGetsItsAnswerAfterItsProductionHasBeenRemoved) {
+  Studio studio(R"({ at_s = 2, do = "remove_production", production = "away" })",
+                R"(, { name = "away", outputs = 1 })");
+  Press press = dated(studio, Take{{{id_of("away/out1"), {id_of("v1/cam3")}}}});
+  press.production = id_of("away");
+  press.sequence = 1;
+  const Answer first = studio.submit(press);
+  ASSERT_EQ(first.result, Result::kAck);
+  ASSERT_EQ(studio.submit(press, "b"), first);
+  studio.world.run_for(5s);
+  ASSERT_FALSE(studio.desk().show().productions.contains(press.production));
+  const Answer retry = studio.submit(press);
+  ASSERT_NE(retry.result, Result::kRefused);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(retry, first), "retry");
 }
 
 }  // namespace
