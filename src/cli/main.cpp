@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/first_process.h"
 
 namespace framelock {
 namespace {
@@ -53,6 +54,7 @@ int run(int argc, char** argv) {
 
   // Running nodes.
   add_nodes(app);
+  app.get_subcommand("venue")->preparse_callback([](std::size_t /*words*/) { leave_first_process(); });
   add_hand_off(app);
   add_srt_in(app);
   add_record(app);
