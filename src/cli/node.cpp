@@ -7,6 +7,7 @@
 #include "as_run/witness.h"
 #include "cli/commands.h"
 #include "cli/node_process.h"
+#include "cli/version_search.h"
 #include "desk/api/api_server.h"
 #include "drill/record/instruments.h"
 #include "io/queued_log.h"
@@ -189,8 +190,13 @@ void run_node(const NodeOptions& options, Role role, Run run) {
   const drill::Instruments instruments = drill::instruments_for(options.record_file, options.faults_file);
   std::optional<VersionBoard> board;
   if (!options.board.empty()) board.emplace(options.board);
+  ReturnGate gate;
   for (Step step = Step::kStartAfresh; step == Step::kStartAfresh;) {
     NodeShow show(options.show_file, options.name, role, board ? board->read_after(0) : std::nullopt);
+    if (!gate.lets_start(show)) {
+      if (is_told_to_stop({.tv_sec = 1})) return;
+      continue;
+    }
     const auto open = [&] {
       return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr);
     };

@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "cli/fetch_version.h"
+#include "cli/signals.h"
 #include "io/interfaces.h"
 #include "node/versions.h"
+#include "setup/removal.h"
 #include "show/address_kind.h"
-#include "show/setting.h"
-#include "show/version_mark.h"
+#include "show/secrets.h"
 
 namespace framelock {
 namespace {
@@ -16,7 +19,9 @@ namespace {
 constexpr Duration kLinksPatience = 5s;
 constexpr Duration kCutOffAfter = 2s;
 constexpr Duration kLeastGap = 900ms;
-/// Routers that were removed together still hear each other. One that has lost another peer asks sooner.
+constexpr Duration kAnswerPatience = 600ms;
+/// Routers that were removed together still hear each other. One that has just started, or has lost another
+/// peer, asks sooner.
 constexpr Duration kAskIfRemovedEvery = 5s;
 constexpr std::uint64_t kWantsNoVersion = std::numeric_limits<std::uint64_t>::max();
 
@@ -37,21 +42,82 @@ Endpoint way_out(const NodeConfig& self, std::size_t path, bool v6) {
   return end;
 }
 
-/// Its copy was edited from the version that lacks it, and adds it again.
-bool is_about_to_return(const NodeShow& show, std::uint64_t lacking) try {
-  const OwnFile& copy = show.own_file();
-  return copy.show() && copy.show()->nodes.contains(show.self().id) &&
-         marked_version(read_text_file(copy.path()), show.version().show) >= lacking;
-} catch (const InputError&) {
-  return false;
+/// Routers that can be asked from one socket.
+struct Group {
+  Endpoint from;
+  std::vector<Address> routers;
+};
+
+/// One for each path. With no version, there is one for each router too, since those that have none answer.
+std::vector<Group> groups_of(const NodeShow& own) {
+  std::map<std::tuple<std::size_t, bool, Id>, std::vector<Address>> addresses;
+  for (const ShowPtr& show : {own.show(), own.own_file().show()}) {
+    if (!show) continue;
+    for (const auto& [id, peer] : show->nodes) {
+      if (peer.role != Role::kRouter || id == own.self().id) continue;
+      for (std::size_t path = kLan; path < peer.paths.size(); ++path) {
+        if (!may_reach(own.self(), peer, path)) continue;
+        const Address& address = peer.paths[path].address;
+        auto& group = addresses[{path, address.v6, own.version().number == 0 ? id : Id{}}];
+        if (std::ranges::count(group, address) == 0) group.push_back(address);
+      }
+    }
+  }
+  std::vector<Group> groups;
+  for (const auto& [key, routers] : addresses)
+    groups.push_back({way_out(own.self(), std::get<0>(key), routers.front().v6), routers});
+  return groups;
+}
+
+/// Asks them all at once, and returns when each has answered or been silent. A thread of the group's own calls
+/// `on_removal`, as soon as it hears.
+std::optional<Version> newest_at(const std::vector<Group>& groups, const BundleFile& bundle,
+                                 std::uint64_t known, const std::stop_token& stop,
+                                 const std::function<void(std::uint64_t)>& on_removal) {
+  const auto ask = [&](const Group& group) -> std::optional<Version> {
+    try {
+      return fetch_version(group.routers, group.from, bundle, kAnswerPatience, known, stop);
+    } catch (const NodeRemoved& removal) {
+      on_removal(removal.version);
+    } catch (const std::exception& error) {
+      spdlog::debug("{}", error.what());
+    }
+    return std::nullopt;
+  };
+  std::vector<std::future<std::optional<Version>>> answers;
+  answers.reserve(groups.size());
+  // One for which no thread is to be had is asked in turn.
+  for (const Group& group : groups)
+    answers.push_back(std::async(std::launch::async | std::launch::deferred, ask, group));
+  std::optional<Version> newest;
+  for (auto& answer : answers) {
+    if (auto version = answer.get(); version && (!newest || version->number > newest->number))
+      newest = std::move(version);
+  }
+  return newest;
+}
+
+BundleFile bundle_of(const NodeShow& show, const Bundle& secret, const ShowIdentity& identity) {
+  BundleFile bundle;
+  bundle.bundle = secret;
+  bundle.node = show.self().id;
+  bundle.show = identity;
+  return bundle;
+}
+
+bool is_about_to_return(NodeShow& show, std::uint64_t lacking) {
+  return adds_again(show.own_file(), show.records(), show.version().show, show.self().id, lacking);
 }
 
 }  // namespace
 
+VersionSearch::VersionSearch(NodeShow& show, Node& node) : show_(show), node_(node) {
+  if (show.version().number > 0 && !show.other_show()) ask(kWantsNoVersion, show.identity());
+}
+
 void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
   const std::uint64_t version = show_.version().number;
-  if (const std::uint64_t by = removed_by_.exchange(0);
-      version != 0 && by > version && !is_about_to_return(show_, by))
+  if (const std::uint64_t by = removed_by_.exchange(0); by > version && !is_about_to_return(show_, by))
     show_.leave(by);
   if (!began_) began_ = asked_at_ = now;
   if (links_->hears_router) heard_at_ = now;
@@ -66,58 +132,55 @@ void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
   });
   if (is_asking_ || show_.other_show() || now < asked_at_ + kLeastGap) return;
   const bool is_lost = version == 0 ? now > *began_ + kLinksPatience : now > heard_at_ + kCutOffAfter;
-  const bool may_be_removed = links_->peers < most_peers_ || now >= asked_at_ + kAskIfRemovedEvery;
+  const bool may_be_removed = links_->peers < most_peers_ || (version > 0 && now < *began_ + kAskIfRemovedEvery) || now >= asked_at_ + kAskIfRemovedEvery;
   if (!is_lost && (show_.self().role != Role::kRouter || !may_be_removed)) return;
   asked_at_ = now;
   ask(is_lost ? version : kWantsNoVersion, identity);
 }
 
-/// One path at a time. With no version, it is one router at a time, since those that have none answer too.
-std::pair<std::vector<Address>, std::size_t> VersionSearch::next_addresses() {
-  std::map<std::tuple<std::size_t, bool, Id>, std::vector<Address>> groups;
-  for (const ShowPtr& show : {show_.show(), show_.own_file().show()}) {
-    if (!show) continue;
-    for (const auto& [id, peer] : show->nodes) {
-      if (peer.role != Role::kRouter || id == show_.self().id) continue;
-      for (std::size_t path = kLan; path < peer.paths.size(); ++path) {
-        if (!may_reach(show_.self(), peer, path)) continue;
-        const Address& address = peer.paths[path].address;
-        auto& group = groups[{path, address.v6, show_.version().number == 0 ? id : Id{}}];
-        if (std::ranges::count(group, address) == 0) group.push_back(address);
-      }
-    }
-  }
-  if (groups.empty()) return {};
-  const auto& [key, routers] =
-      *std::next(groups.begin(), static_cast<std::ptrdiff_t>(turns_++ % groups.size()));
-  return {routers, std::get<0>(key)};
-}
-
 void VersionSearch::ask(std::uint64_t known, const ShowIdentity& identity) try {
-  const auto [routers, path] = next_addresses();
-  if (routers.empty()) return;
-  const Endpoint from = way_out(show_.self(), path, routers.front().v6);
-  BundleFile bundle;
-  bundle.bundle = node_.keyring().bundle();
-  bundle.node = show_.self().id;
-  bundle.show = identity;
+  std::vector<Group> groups = groups_of(show_);
+  if (groups.empty()) return;
+  // A version may be large, so one group at a time is asked for it.
+  if (known != kWantsNoVersion) groups = {groups[turns_++ % groups.size()]};
+  const BundleFile bundle = bundle_of(show_, node_.keyring().bundle(), identity);
   is_asking_ = true;
-  asker_ = std::jthread([this, routers = routers, from, known, bundle](const std::stop_token& stop) {
-    try {
+  asker_ = std::jthread([this, groups, known, bundle](const std::stop_token& stop) {
+    const auto on_removal = [this](std::uint64_t by) {
+      removed_by_ = by;
+      kill(getpid(), kWakeSignal);
+    };
+    if (const std::optional<Version> version = newest_at(groups, bundle, known, stop, on_removal)) {
       Parts parts;
-      const VersionListing listing =
-          take_apart(fetch_version(routers, from, bundle, 600ms, known, stop), parts);
+      const VersionListing listing = take_apart(*version, parts);
       node_.post(
           [&node = node_, listing, parts](MonoTime now) { node.versions().offer(now, listing, parts); });
-    } catch (const NodeRemoved& removal) {
-      removed_by_ = removal.version;
-    } catch (const std::exception& error) {
-      spdlog::debug("{}", error.what());
     }
     is_asking_ = false;
   });
 } catch (const std::system_error&) {
   is_asking_ = false;  // No thread is to be had.
+}
+
+bool ReturnGate::lets_start(NodeShow& show) {
+  const std::optional<Removal> removal = saved_removal(show.records());
+  if (!removal || is_about_to_return(show, removal->version)) return true;
+  const BundleFile bundle = bundle_of(show, load_bundle(*show.show(), show.self()), show.identity());
+  std::atomic<std::uint64_t> removed_by = 0;
+  if (std::optional<Version> version =
+          newest_at(groups_of(show), bundle, removal->version, {}, [&](std::uint64_t by) { removed_by = by; });
+      version && version->number > removed_by) {
+    show.take(*std::move(version));
+    return true;
+  }
+  if (removed_by != 0) show.leave(std::max(removed_by.load(), removal->version));
+  if (!std::exchange(has_warned_, true)) {
+    spdlog::warn(
+        "{} is not in version {} of the show, and no router says that it has been added again, so it waits. "
+        "If it has been, give it the new file, or have it join",
+        show.self().name, removal->version);
+  }
+  return false;
 }
 
 }  // namespace framelock

@@ -13,7 +13,8 @@ namespace framelock {
 /// the file names. It waits for them on a thread of its own.
 class VersionSearch {
  public:
-  VersionSearch(NodeShow& show, Node& node) : show_(show), node_(node) {}
+  /// It asks at once whether the node was removed while it was down.
+  VersionSearch(NodeShow& show, Node& node);
 
   /// Call it every second or sooner. A newer version goes to the node. Throws an InputError if the show has
   /// dropped the node.
@@ -26,8 +27,6 @@ class VersionSearch {
     std::atomic<int> peers = 0;  ///< But for routers.
   };
 
-  /// Routers' addresses, and the path that they are on.
-  std::pair<std::vector<Address>, std::size_t> next_addresses();
   void ask(std::uint64_t known, const ShowIdentity& identity);
 
   NodeShow& show_;
@@ -41,6 +40,17 @@ class VersionSearch {
   std::atomic<bool> is_asking_ = false;
   std::atomic<std::uint64_t> removed_by_ = 0;
   std::jthread asker_;
+};
+
+/// Keeps a node that was removed from starting, until a version or its copy of the file adds it again.
+class ReturnGate {
+ public:
+  /// It may ask the routers, and gives `show` the version that has the node again. False if none answers.
+  /// Throws an InputError if the node is still removed.
+  bool lets_start(NodeShow& show);
+
+ private:
+  bool has_warned_ = false;
 };
 
 }  // namespace framelock

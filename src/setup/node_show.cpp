@@ -7,6 +7,7 @@
 #include "migration/notes.h"
 #include "setup/find_home.h"
 #include "setup/founding.h"
+#include "setup/removal.h"
 #include "show/address_kind.h"
 #include "show/change.h"
 #include "show/secrets.h"
@@ -23,8 +24,10 @@ void save(Records& records, const Version& version) {
   if (version.number > 0) records.put(std::string(kVersionRecord), encode(version), {});
 }
 
-[[noreturn]] void stop_as_removed(const std::string& name, std::uint64_t version) {
-  throw InputError(fmt::format("{} is not in version {} of the show, and so it stops", name, version));
+[[noreturn]] void stop_as_removed(const NodeConfig& node, std::uint64_t version, const OwnFile& copy,
+                                  Records& records) {
+  save_removal(records, {version, copy.show() && !copy.show()->nodes.contains(node.id)});
+  throw InputError(fmt::format("{} is not in version {} of the show, and so it stops", node.name, version));
 }
 
 bool has_moved(const NodeConfig& was, const NodeConfig& node) {
@@ -61,6 +64,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
     records_.put(std::string(kVersionRecord), std::nullopt, {});  // It may have been added again since.
     version_ = {};
   }
+  if (version_.number > 0) forget_removal(records_);
   if (version_.number == 0) version_ = provisional_version(file, {.id = home_.show()}, names);
 
   read_own_file(true);
@@ -164,11 +168,11 @@ NodeShow::Step NodeShow::take(Version version) {
   // A router has saved it in its store, and any other node here.
   if (saved_version(records_).value_or(Version{}).number < version_.number) save(records_, version_);
 
-  const std::string name = self().name;
   const std::string error = file_.error();
   read_own_file(is_first);
   ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
-  if (!next->nodes.contains(home_.node())) stop_as_removed(name, version_.number);
+  if (!next->nodes.contains(home_.node())) stop_as_removed(self(), version_.number, file_, records_);
+  forget_removal(records_);
   if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
@@ -176,7 +180,8 @@ NodeShow::Step NodeShow::take(Version version) {
 
 void NodeShow::leave(std::uint64_t version) {
   records_.put(std::string(kVersionRecord), std::nullopt, {});
-  stop_as_removed(self().name, version);
+  file_.read(version_.file);
+  stop_as_removed(self(), version, file_, records_);
 }
 
 void NodeShow::read_own_file(bool is_first_version) {
