@@ -35,8 +35,8 @@ Version checked_version(Version version, const Address& router, const ShowIdenti
 
 }  // namespace
 
-NodeRemoved::NodeRemoved(std::uint64_t by)
-    : InputError(fmt::format("version {} of the show has dropped this node", by)), version(by) {}
+NodeRemoved::NodeRemoved(Dismissal by)
+    : InputError(fmt::format("version {} of the show has dropped this node", by.version)), dismissal(by) {}
 
 Version fetch_version(const Address& router, const BundleFile& bundle, Duration patience) {
   return fetch_version({router}, {.bind = {.v6 = router.v6}}, bundle, patience, 0, {});
@@ -64,7 +64,7 @@ Version fetch_version(std::vector<Address> routers, const Endpoint& way_out, con
         if (routers.size() > 1) routers = {batch.peer};
       });
     }
-    if (client.removed_by() != 0) throw NodeRemoved(client.removed_by());
+    if (client.dismissal()) throw NodeRemoved(*client.dismissal());
     if (client.is_unfounded())
       throw InputError(routers.front().to_string() +
                        " has no version of the show yet; `framelock status` says what it needs");

@@ -3,6 +3,7 @@
 #include <stop_token>
 
 #include "show/bundle_file.h"
+#include "show/dismissal.h"
 #include "show/input_error.h"
 #include "show/show.h"
 #include "show/version.h"
@@ -11,8 +12,8 @@ namespace framelock {
 
 /// The show has dropped the bundle's node.
 struct NodeRemoved : InputError {
-  explicit NodeRemoved(std::uint64_t by);
-  std::uint64_t version;
+  explicit NodeRemoved(Dismissal by);
+  Dismissal dismissal;
 };
 
 /// Gets a router's version without a link to it. Throws an InputError if the router is silent for `patience`,

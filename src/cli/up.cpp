@@ -87,7 +87,13 @@ class LocalShow {
 
   void note_reloaded(const siginfo_t& answer) {
     const std::optional<ReloadOutcome> outcome = read_reload_answer(answer, reloads_);
-    if (!outcome) return;
+    if (!outcome) {
+      // SIGHUP is not queued, so the last request may have been lost behind the one that this answers.
+      for (const auto& [id, child] : children_) {
+        if (child.owes_answer && child.process.pid() == answer.si_pid) pass_reload_on(answer.si_pid, reloads_);
+      }
+      return;
+    }
     outcome_.refuses_file |= outcome->refuses_file;
     outcome_.refuses_bundle |= outcome->refuses_bundle;
     for (auto& [id, child] : children_) child.owes_answer &= child.process.pid() != answer.si_pid;

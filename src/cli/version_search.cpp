@@ -73,12 +73,12 @@ std::vector<Group> groups_of(const NodeShow& own) {
 /// `on_removal`, as soon as it hears.
 std::optional<Version> newest_at(const std::vector<Group>& groups, const BundleFile& bundle,
                                  std::uint64_t known, const std::stop_token& stop,
-                                 const std::function<void(std::uint64_t)>& on_removal) {
+                                 const std::function<void(const Dismissal&)>& on_removal) {
   const auto ask = [&](const Group& group) -> std::optional<Version> {
     try {
       return fetch_version(group.routers, group.from, bundle, kAnswerPatience, known, stop);
     } catch (const NodeRemoved& removal) {
-      on_removal(removal.version);
+      on_removal(removal.dismissal);
     } catch (const std::exception& error) {
       spdlog::debug("{}", error.what());
     }
@@ -105,10 +105,6 @@ BundleFile bundle_of(const NodeShow& show, const Bundle& secret, const ShowIdent
   return bundle;
 }
 
-bool is_about_to_return(NodeShow& show, std::uint64_t lacking) {
-  return adds_again(show.own_file(), show.records(), show.version().show, show.self().id, lacking);
-}
-
 }  // namespace
 
 VersionSearch::VersionSearch(NodeShow& show, Node& node) : show_(show), node_(node) {
@@ -117,8 +113,9 @@ VersionSearch::VersionSearch(NodeShow& show, Node& node) : show_(show), node_(no
 
 void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
   const std::uint64_t version = show_.version().number;
-  if (const std::uint64_t by = removed_by_.exchange(0); by > version && !is_about_to_return(show_, by))
-    show_.leave(by);
+  for (const Dismissal& dismissal : dismissals_.take()) {
+    if (dismissal.version > version && !is_about_to_return(show_, dismissal)) show_.leave(dismissal);
+  }
   if (!began_) began_ = asked_at_ = now;
   if (links_->hears_router) heard_at_ = now;
   most_peers_ = std::max(most_peers_, links_->peers.load());
@@ -146,8 +143,8 @@ void VersionSearch::ask(std::uint64_t known, const ShowIdentity& identity) try {
   const BundleFile bundle = bundle_of(show_, node_.keyring().bundle(), identity);
   is_asking_ = true;
   asker_ = std::jthread([this, groups, known, bundle](const std::stop_token& stop) {
-    const auto on_removal = [this](std::uint64_t by) {
-      removed_by_ = by;
+    const auto on_removal = [this](const Dismissal& dismissal) {
+      dismissals_.post(dismissal);
       kill(getpid(), kWakeSignal);
     };
     if (const std::optional<Version> version = newest_at(groups, bundle, known, stop, on_removal)) {
@@ -163,17 +160,20 @@ void VersionSearch::ask(std::uint64_t known, const ShowIdentity& identity) try {
 }
 
 bool ReturnGate::lets_start(NodeShow& show) {
-  const std::optional<Removal> removal = saved_removal(show.records());
-  if (!removal || is_about_to_return(show, removal->version)) return true;
+  const std::optional<Dismissal> removal = saved_removal(show.records());
+  if (!removal || is_about_to_return(show, *removal)) return true;
   const BundleFile bundle = bundle_of(show, load_bundle(*show.show(), show.self()), show.identity());
-  std::atomic<std::uint64_t> removed_by = 0;
-  if (std::optional<Version> version =
-          newest_at(groups_of(show), bundle, removal->version, {}, [&](std::uint64_t by) { removed_by = by; });
-      version && version->number > removed_by) {
+  Mailbox<Dismissal> heard;
+  std::optional<Version> version = newest_at(groups_of(show), bundle, removal->version, {},
+                                             [&](const Dismissal& dismissal) { heard.post(dismissal); });
+  for (const Dismissal& dismissal : heard.take()) {
+    if (!version || dismissal.version > version->number)
+      show.leave(dismissal.version > removal->version ? dismissal : *removal);
+  }
+  if (version) {
     show.take(*std::move(version));
     return true;
   }
-  if (removed_by != 0) show.leave(std::max(removed_by.load(), removal->version));
   if (!std::exchange(has_warned_, true)) {
     spdlog::warn(
         "{} is not in version {} of the show, and no router says that it has been added again, so it waits. "

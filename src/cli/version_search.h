@@ -38,7 +38,7 @@ class VersionSearch {
   MonoTime asked_at_;
   std::size_t turns_ = 0;
   std::atomic<bool> is_asking_ = false;
-  std::atomic<std::uint64_t> removed_by_ = 0;
+  Mailbox<Dismissal> dismissals_;
   std::jthread asker_;
 };
 

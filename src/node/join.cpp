@@ -1,6 +1,7 @@
 #include "node/join.h"
 
 #include "link/packet.h"
+#include "show/edits.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -26,7 +27,8 @@ struct Piece {
   std::uint64_t whole_bytes = 0;
   std::uint64_t offset = 0;
   Buffer bytes;
-  bool is_removed = false;  ///< That version has dropped the asker, which gets none of it.
+  /// As in Dismissal, if that version has dropped the asker, which gets none of it.
+  std::optional<std::uint64_t> edited_in;
 };
 
 /// No node has this id, so no link shares these keys.
@@ -63,7 +65,7 @@ std::optional<Buffer> JoinServer::answer(const Show& show, const std::shared_ptr
     return seal(keyring_, key, {self_, session_, ++counter_}, piece);
   };
   if (departed != nullptr)
-    return send({.asker = header->session, .number = version->number, .is_removed = true});
+    return send({.asker = header->session, .number = version->number, .edited_in = last_edited_in(version->file)});
   if (asked->known != 0 && (!version || version->number <= asked->known)) return std::nullopt;
   if (version && std::exchange(encoded_number_, version->number) != version->number)
     encoded_ = encode(*version);
@@ -88,8 +90,8 @@ bool JoinClient::hear(Bytes packet) {
   const auto piece = header ? open<Piece>(keyring_, keyring_.key(), *header, packet) : std::nullopt;
   if (!piece || piece->asker != session_ || piece->number < number_ || piece->whole_bytes > kMostBytes)
     return false;
-  if (piece->is_removed) {
-    removed_by_ = piece->number;
+  if (piece->edited_in) {
+    dismissal_ = {piece->number, *piece->edited_in};
     return true;
   }
   if (piece->number != number_) {

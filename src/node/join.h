@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "show/dismissal.h"
 #include "show/version.h"
 #include "wire/keyring.h"
 
@@ -48,15 +49,15 @@ class JoinClient {
   std::optional<Version> version() const;
   /// The router has answered that it has no version.
   bool is_unfounded() const { return number_ == 0; }
-  /// The router's version, if the show has dropped this node. Otherwise zero.
-  std::uint64_t removed_by() const { return removed_by_; }
+  /// Empty unless the show has dropped this node.
+  const std::optional<Dismissal>& dismissal() const { return dismissal_; }
 
  private:
   Id self_;
   Keyring keyring_;
   Session session_;
   std::uint64_t known_;
-  std::uint64_t removed_by_ = 0;
+  std::optional<Dismissal> dismissal_;
   std::uint64_t counter_ = 0;
   std::optional<std::uint64_t> number_;
   Buffer bytes_;

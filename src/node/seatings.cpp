@@ -137,9 +137,14 @@ std::vector<std::string> Seatings::lost_by(const Pins& pins, const Approval& app
     // The pins name every node.
     std::ranges::copy_if(schedule.routers, std::back_inserter(removed),
                          [&](Id router) { return !pins.workers.contains(router); });
-    const auto has_gone = [&](Id router) { return router != Id{} && !running.nodes.contains(router); };
-    if (removed.empty() || std::ssize(removed) + std::ranges::count_if(of(schedule.id).routers, has_gone) < 2)
-      return;
+    // A router that has gone and the one that stands in its place are one seat.
+    const Routers seated = of(schedule.id).routers;
+    int lost_seats = 0;
+    for (std::size_t place = 0; place < seated.size(); ++place) {
+      const bool has_gone = seated[place] != Id{} && !running.nodes.contains(seated[place]);
+      if (has_gone || !pins.workers.contains(schedule.routers[place])) ++lost_seats;
+    }
+    if (removed.empty() || lost_seats < 2) return;
     losses.push_back(
         fmt::format("{} is held by {}; give it other routers, and remove these once it has moved",
                     schedule.name, list_names(running, removed)));

@@ -10,6 +10,7 @@
 #include "setup/removal.h"
 #include "show/address_kind.h"
 #include "show/change.h"
+#include "show/edits.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 #include "wire/codec.h"
@@ -24,10 +25,10 @@ void save(Records& records, const Version& version) {
   if (version.number > 0) records.put(std::string(kVersionRecord), encode(version), {});
 }
 
-[[noreturn]] void stop_as_removed(const NodeConfig& node, std::uint64_t version, const OwnFile& copy,
+[[noreturn]] void stop_as_removed(const NodeConfig& node, const Dismissal& dismissal, const OwnFile& copy,
                                   Records& records) {
-  save_removal(records, {version, copy.show() && !copy.show()->nodes.contains(node.id)});
-  throw InputError(fmt::format("{} is not in version {} of the show, and so it stops", node.name, version));
+  save_removal(records, dismissal, copy, node.id);
+  throw InputError(fmt::format("{} is not in version {} of the show, and so it stops", node.name, dismissal.version));
 }
 
 bool has_moved(const NodeConfig& was, const NodeConfig& node) {
@@ -171,17 +172,17 @@ NodeShow::Step NodeShow::take(Version version) {
   const std::string error = file_.error();
   read_own_file(is_first);
   ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
-  if (!next->nodes.contains(home_.node())) stop_as_removed(self(), version_.number, file_, records_);
+  if (!next->nodes.contains(home_.node())) stop_as_removed(self(), {version_.number, last_edited_in(version_.file)}, file_, records_);
   forget_removal(records_);
   if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();
   return use(std::move(next));
 }
 
-void NodeShow::leave(std::uint64_t version) {
+void NodeShow::leave(const Dismissal& dismissal) {
   records_.put(std::string(kVersionRecord), std::nullopt, {});
   file_.read(version_.file);
-  stop_as_removed(self(), version, file_, records_);
+  stop_as_removed(self(), dismissal, file_, records_);
 }
 
 void NodeShow::read_own_file(bool is_first_version) {

@@ -8,6 +8,7 @@
 #include "setup/own_hosts.h"
 #include "setup/upgrade.h"
 #include "setup/wish.h"
+#include "show/dismissal.h"
 
 namespace framelock {
 
@@ -53,8 +54,8 @@ class NodeShow {
 
   /// The node has fetched a newer version. Throws an InputError if that no longer has the node.
   Step take(Version version);
-  /// A router has said that this later version lacks the node. Throws an InputError.
-  [[noreturn]] void leave(std::uint64_t version);
+  /// A router has said that a later version lacks the node. Throws an InputError.
+  [[noreturn]] void leave(const Dismissal& dismissal);
   /// Someone has asked for a reload. `is_cut_off` says that no other router answers.
   Step reread(bool is_cut_off = false);
   /// Follows host names that have moved, but not away from a peer that `answers` at its present address, nor

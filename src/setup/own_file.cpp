@@ -8,6 +8,7 @@
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
+#include "show/edits.h"
 #include "show/version_mark.h"
 #include "wire/codec.h"
 
@@ -234,9 +235,7 @@ bool OwnFile::find_unused_edit() const {
 }
 
 bool OwnFile::is_marked_since(const ShowFile& file) const {
-  const std::uint64_t mark = marked_version(marked_text_, show_id_);
-  return file.edits.forgotten.value_or(Edit{}).version <= mark &&
-         std::ranges::all_of(file.edits.last, [&](const auto& edit) { return edit.second.version <= mark; });
+  return marked_version(marked_text_, show_id_) >= last_edited_in(file);
 }
 
 ShowPtr OwnFile::with_hosts(const Version& version, const HostTable& hosts) const {

@@ -2,21 +2,18 @@
 // have it, and would bring it back at the next boot.
 #pragma once
 
-#include "setup/own_file.h"
+#include "setup/node_show.h"
+#include "show/dismissal.h"
 
 namespace framelock {
 
-struct Removal {
-  std::uint64_t version = 0;  ///< One that lacks the node.
-  bool copy_lacked_node = false;
-};
-
 /// Empty if the node has never been removed, or has had a version since.
-std::optional<Removal> saved_removal(const Records& records);
-void save_removal(Records& records, const Removal& removal);
+std::optional<Dismissal> saved_removal(const Records& records);
+/// With what the node's copy of the file says now.
+void save_removal(Records& records, const Dismissal& dismissal, const OwnFile& copy, Id node);
 void forget_removal(Records& records);
 
-/// Whether the copy was edited from the version that lacks the node, and adds it again.
-bool adds_again(const OwnFile& copy, const Records& records, ShowId show, Id node, std::uint64_t lacking);
+/// Whether the node's copy is a new file that adds it again, and not one from before its removal.
+bool is_about_to_return(NodeShow& show, const Dismissal& dismissal);
 
 }  // namespace framelock

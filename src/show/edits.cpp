@@ -116,6 +116,12 @@ Edits edits_after(const ShowFile& from, const ShowFile& to, const Edit& edit) {
   return edits;
 }
 
+std::uint64_t last_edited_in(const ShowFile& file) {
+  std::uint64_t version = file.edits.forgotten.value_or(Edit{}).version;
+  for (const auto& [part, edit] : file.edits.last) version = std::max(version, edit.version);
+  return version;
+}
+
 std::vector<std::string> undone_edits(const ShowFile& from, const ShowFile& to, const Edit& edit,
                                       const SeenEdits& seen) {
   std::vector<std::string> undone;

@@ -16,6 +16,9 @@ struct SeenEdits {
 /// Those of `from`, with `edit` for each setting, comment and picture in which `to` differs.
 Edits edits_after(const ShowFile& from, const ShowFile& to, const Edit& edit);
 
+/// The version that brought the file. Later ones may have the same file.
+std::uint64_t last_edited_in(const ShowFile& file);
+
 /// A sentence for each of those differences that would overwrite an edit which the author has not seen.
 std::vector<std::string> undone_edits(const ShowFile& from, const ShowFile& to, const Edit& edit,
                                       const SeenEdits& seen);

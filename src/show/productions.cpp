@@ -336,7 +336,8 @@ void fill_production(Draft& draft, const Setting& table, const Placed& placed) {
 }
 
 /// The routers that this file takes their last production from, and all those of a hub that it takes the last
-/// from. They may be about to be switched off.
+/// from. They may be about to be switched off. A hub that an earlier file left may be off already, so a seat
+/// that leaves a production's router goes to no hub without a production.
 std::set<Id> vacated_routers(const Show& show, const Pins& pins) {
   const auto has_work = std::bind_front(holds_production, std::cref(show));
   std::set<Id> vacated;
@@ -347,6 +348,17 @@ std::set<Id> vacated_routers(const Show& show, const Pins& pins) {
       const std::vector<Id>& hub = show.sites.at(show.nodes.at(router).site).routers;
       if (std::ranges::none_of(hub, has_work)) vacated.insert(hub.begin(), hub.end());
     }
+  }
+  const auto leaves_a_production = [&](Id seat) {
+    const auto held = [&](const auto& production) { return std::ranges::count(production.second, seat) > 0; };
+    return (vacated.contains(seat) || !show.nodes.contains(seat)) && std::ranges::any_of(pins.routers, held);
+  };
+  if (std::ranges::none_of(pins.catalogue, leaves_a_production)) return vacated;
+  for (const Id id : show.hub_order) {
+    const std::vector<Id>& hub = show.sites.at(id).routers;
+    if (std::ranges::any_of(hub, has_work)) continue;
+    std::ranges::copy_if(hub, std::inserter(vacated, vacated.end()),
+                         [&](Id router) { return std::ranges::count(pins.catalogue, router) == 0; });
   }
   return vacated;
 }

@@ -126,11 +126,18 @@ std::optional<BundleFile> find_root(const Show& show, const Folder& folder) {
                   show.secrets.string()));
 }
 
-/// The same for a command that writes bundles. Empty only if the folder has no bundle at all.
+/// The key under a name changes when a node takes the name that another had.
+bool is_outdated(const BundleFile& file, const NodeConfig& node) {
+  return file.bundle.key != node.key() || (node.key() != kRootKey && file.is_from_before_shares);
+}
+
+/// As `find_root`, for a command that writes bundles. Empty only if the folder has no bundle at all.
 std::optional<BundleFile> require_root(const Show& show, const Folder& folder) {
   // A root that cannot be read might be the one in use.
   for (const auto& [id, node] : show.nodes) {
-    if (node.key() == kRootKey && fs::exists(bundle_file(show, node))) load_bundle(show, node);
+    const fs::path file = bundle_file(show, node);
+    if (node.key() == kRootKey && fs::exists(file) && !is_outdated(read_bundle(file), node))
+      load_bundle(show, node);
   }
   if (auto root = find_root(show, folder)) return root;
   if (!folder.unread.empty()) throw InputError(folder.unread.front());
@@ -145,11 +152,6 @@ bool is_known_retired(const Folder& folder, const Bundle& bundle, const Bundle& 
   return is_retired(bundle, root) && std::ranges::any_of(folder.bundles, [&](const auto& file) {
            return !file.second.lineage.empty() && file.second.bundle == root;
          });
-}
-
-/// The key under a name changes when a node takes the name that another had.
-bool is_outdated(const BundleFile& file, const NodeConfig& node) {
-  return node.key() != kRootKey && (file.is_from_before_shares || file.bundle.key != node.key());
 }
 
 /// With a router's bundle written first, a run that is cut short can be finished by the next.

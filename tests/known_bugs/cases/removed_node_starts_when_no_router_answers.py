@@ -47,6 +47,7 @@ with Show(show) as s:
     is_back = wait_for(lambda: s.versions().get(DESK) == 3 and s.is_on_air(), 30)
     expect("it comes back", s.versions(), is_back)
     if is_back and not CONTROL:
+        s.put("show.toml", s.get("show.toml"), s.home(DESK))
         remove(), shutil.rmtree(os.path.join(s.home(DESK), "stores")), s.start(DESK)
         expect("on a new disk it stops, with status 2", is_down := has_stopped(), is_down)
 finish()
