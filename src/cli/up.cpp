@@ -90,7 +90,8 @@ class LocalShow {
     if (!outcome) {
       // SIGHUP is not queued, so the last request may have been lost behind the one that this answers.
       for (const auto& [id, child] : children_) {
-        if (child.owes_answer && child.process.pid() == answer.si_pid) pass_reload_on(answer.si_pid, reloads_);
+        if (child.owes_answer && child.process.pid() == answer.si_pid)
+          pass_reload_on(answer.si_pid, reloads_);
       }
       return;
     }

@@ -69,8 +69,8 @@ std::vector<Group> groups_of(const NodeShow& own) {
   return groups;
 }
 
-/// Asks them all at once, and returns when each has answered or been silent. A thread of the group's own calls
-/// `on_removal`, as soon as it hears.
+/// Asks them all at once, and returns when each has answered or been silent. A thread of the group's own
+/// calls `on_removal`, as soon as it hears.
 std::optional<Version> newest_at(const std::vector<Group>& groups, const BundleFile& bundle,
                                  std::uint64_t known, const std::stop_token& stop,
                                  const std::function<void(const Dismissal&)>& on_removal) {
@@ -129,7 +129,9 @@ void VersionSearch::poll(MonoTime now, const ShowIdentity& identity) {
   });
   if (is_asking_ || show_.other_show() || now < asked_at_ + kLeastGap) return;
   const bool is_lost = version == 0 ? now > *began_ + kLinksPatience : now > heard_at_ + kCutOffAfter;
-  const bool may_be_removed = links_->peers < most_peers_ || (version > 0 && now < *began_ + kAskIfRemovedEvery) || now >= asked_at_ + kAskIfRemovedEvery;
+  const bool may_be_removed = links_->peers < most_peers_ ||
+                              (version > 0 && now < *began_ + kAskIfRemovedEvery) ||
+                              now >= asked_at_ + kAskIfRemovedEvery;
   if (!is_lost && (show_.self().role != Role::kRouter || !may_be_removed)) return;
   asked_at_ = now;
   ask(is_lost ? version : kWantsNoVersion, identity);

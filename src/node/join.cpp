@@ -65,7 +65,8 @@ std::optional<Buffer> JoinServer::answer(const Show& show, const std::shared_ptr
     return seal(keyring_, key, {self_, session_, ++counter_}, piece);
   };
   if (departed != nullptr)
-    return send({.asker = header->session, .number = version->number, .edited_in = last_edited_in(version->file)});
+    return send(
+        {.asker = header->session, .number = version->number, .edited_in = last_edited_in(version->file)});
   if (asked->known != 0 && (!version || version->number <= asked->known)) return std::nullopt;
   if (version && std::exchange(encoded_number_, version->number) != version->number)
     encoded_ = encode(*version);

@@ -28,7 +28,8 @@ void save(Records& records, const Version& version) {
 [[noreturn]] void stop_as_removed(const NodeConfig& node, const Dismissal& dismissal, const OwnFile& copy,
                                   Records& records) {
   save_removal(records, dismissal, copy, node.id);
-  throw InputError(fmt::format("{} is not in version {} of the show, and so it stops", node.name, dismissal.version));
+  throw InputError(
+      fmt::format("{} is not in version {} of the show, and so it stops", node.name, dismissal.version));
 }
 
 bool has_moved(const NodeConfig& was, const NodeConfig& node) {
@@ -172,7 +173,8 @@ NodeShow::Step NodeShow::take(Version version) {
   const std::string error = file_.error();
   read_own_file(is_first);
   ShowPtr next = file_.lay_over(version_, is_first ? OwnFile::Moment::kStart : OwnFile::Moment::kNewVersion);
-  if (!next->nodes.contains(home_.node())) stop_as_removed(self(), {version_.number, last_edited_in(version_.file)}, file_, records_);
+  if (!next->nodes.contains(home_.node()))
+    stop_as_removed(self(), {version_.number, last_edited_in(version_.file)}, file_, records_);
   forget_removal(records_);
   if (is_first) migration::retire_last_good_files(state_folder(file_.path()), file_.path(), *next);
   if (file_.matches() && (has_new_file || !error.empty())) wish_.forget_refusal();

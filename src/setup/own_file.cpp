@@ -4,11 +4,11 @@
 #include "setup/home.h"
 #include "show/change.h"
 #include "show/digest.h"
+#include "show/edits.h"
 #include "show/input_error.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
-#include "show/edits.h"
 #include "show/version_mark.h"
 #include "wire/codec.h"
 
