@@ -64,6 +64,7 @@ std::vector<Group> groups_of(const NodeShow& own) {
     }
   }
   std::vector<Group> groups;
+  groups.reserve(addresses.size());
   for (const auto& [key, routers] : addresses)
     groups.push_back({way_out(own.self(), std::get<0>(key), routers.front().v6), routers});
   return groups;
