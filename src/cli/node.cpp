@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/former_shows.h"
 #include "cli/node_process.h"
+#include "cli/version_search.h"
 #include "desk/api/api_server.h"
 #include "drill/record/instruments.h"
 #include "io/queued_log.h"
@@ -190,8 +191,13 @@ void run_node(const NodeOptions& options, Role role, Run run) {
   const drill::Instruments instruments = drill::instruments_for(options.record_file, options.faults_file);
   std::optional<VersionBoard> board;
   if (!options.board.empty()) board.emplace(options.board);
+  ReturnGate gate;
   for (Step step = Step::kStartAfresh; step == Step::kStartAfresh;) {
     NodeShow show(options.show_file, options.name, role, board ? board->read_after(0) : std::nullopt);
+    if (!gate.lets_start(show)) {
+      if (is_told_to_stop({.tv_sec = 1})) return;
+      continue;
+    }
     const auto open = [&] {
       return std::make_unique<NodeProcess>(show, instruments, board ? &*board : nullptr);
     };
