@@ -13,8 +13,6 @@ namespace {
 
 /// It leaves room for a stream that began earlier than the one that is heard first.
 constexpr Ticks kFirstTime = 2 * Framer::kLongestStep;
-/// Twins send the same bytes, so all that comes is of one sender.
-constexpr Address kSender{};
 
 /// Copies what the packets have of the samples from `first` on, and returns how many bytes that was.
 std::size_t fill(Buffer& sound, std::int64_t first, std::int64_t sample_bytes,
@@ -48,15 +46,13 @@ Framer::Framer(Streams streams, const std::string& output, std::function<void(Fr
     const auto assemble = [this, layer](MonoTime arrival, const rtp::Packet& packet) {
       lanes_[layer].assembler.value().add(arrival, packet);
     };
-    lanes_.push_back({{kSender, kSender, true},
-                      {period, rtp::kTicksPerSecond, assemble},
+    lanes_.push_back({{period, rtp::kTicksPerSecond, assemble},
                       rtp::Assembler(streams_.layers[layer].format.encoding, period, 0,
                                      std::bind_front(&Framer::take_field, this, layer))});
     if (!output.empty()) lanes_.back().ssrc = rtp::ssrc_of(output, layer);
   }
   for (std::size_t level = 0; level < streams_.sounds.size(); ++level) {
-    lanes_.push_back({{kSender, kSender, false},
-                      {period, kSampleRate, std::bind_front(&Framer::take_samples, this, level)}});
+    lanes_.push_back({{period, kSampleRate, std::bind_front(&Framer::take_samples, this, level)}});
     if (!output.empty()) lanes_.back().ssrc = rtp::ssrc_of(fmt::format("{}/sound{}", output, level + 1), 0);
   }
 }
@@ -66,7 +62,9 @@ void Framer::receive(MonoTime arrival, std::size_t stream, std::size_t leg, Byte
   if (!packet || packet->is_rtcp()) return;
   Lane& lane = lanes_.at(stream);
   if (lane.ssrc && packet->ssrc != lane.ssrc) return;
-  lane.aligner.add(arrival, leg, *packet, lane.merger.is_first_copy(kSender, *packet));
+  // A receiver never begins its timestamps again, so the header tells a copy however late it comes.
+  const std::uint64_t header = std::uint64_t{packet->ssrc} << 32U | packet->timestamp;
+  lane.aligner.add(arrival, leg, *packet, std::exchange(lane.headers.at(packet->sequence), header) != header);
 }
 
 void Framer::poll(MonoTime now) {

@@ -9,7 +9,6 @@
 #include "hand_off/streams.h"
 #include "rtp/assembler.h"
 #include "rtp/leg_aligner.h"
-#include "rtp/leg_merger.h"
 
 namespace framelock::hand_off {
 
@@ -38,7 +37,6 @@ class Framer {
 
  private:
   struct Lane {
-    rtp::LegMerger merger;
     rtp::LegAligner aligner;
     std::optional<rtp::Assembler> assembler;  ///< A layer's.
     std::optional<std::uint32_t> ssrc;
@@ -50,6 +48,8 @@ class Framer {
     std::map<Ticks, std::shared_ptr<const Picture>> pictures;
     std::shared_ptr<const Picture> last_picture;
     std::map<std::int64_t, Buffer> samples;  ///< Each packet's, by the number of its first.
+    /// By sequence number, the SSRC and timestamp of the last packet that had it.
+    std::vector<std::uint64_t> headers = std::vector<std::uint64_t>(1 << 16);
   };
 
   Ticks time_of(Lane& lane, MonoTime arrival, std::uint32_t stamp);

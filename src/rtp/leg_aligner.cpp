@@ -1,5 +1,7 @@
 #include "rtp/leg_aligner.h"
 
+#include <algorithm>
+
 #include "rtp/media_clock.h"
 
 namespace framelock::rtp {
@@ -7,6 +9,7 @@ namespace framelock::rtp {
 void LegAligner::add(MonoTime now, std::size_t leg, const Packet& packet, bool is_first_copy) {
   constexpr int kMostMisorder = 100;  // RFC 3550, appendix A.1.
   latest_.at(leg) = packet;
+  heard_at_.at(leg) = now;
   lag_.add(now, leg, packet, is_first_copy);
   if (!is_first_copy) return;
   // The other leg may be far behind, but the one on air goes back so far only if the encoder has restarted.
@@ -41,10 +44,14 @@ void LegAligner::hand_on_first() {
 }
 
 bool LegAligner::may_be_filled(const Held& after) const {
+  // A leg that has been silent for longer is taken to be down.
+  constexpr Duration kLongestBurst = 500ms;
   const std::optional<Header>& other = latest_.at(1 - after.leg);
   if (!other || ahead(other->sequence) >= ahead(after.packet.view().sequence)) return false;
+  // What the other leg has lost since its last packet does not put it further behind.
+  const Duration silence = std::clamp(after.arrival - heard_at_.at(1 - after.leg), 0ns, kLongestBurst);
+  const Duration skew = span_of(ticks_between(other->timestamp, after.packet.view().timestamp), clock_rate_) - silence;
   // While the late leg is the one on air, to wait for it makes nothing later than it already is.
-  const Duration skew = span_of(ticks_between(other->timestamp, after.packet.view().timestamp), clock_rate_);
   return running_on_ != after.leg || skew <= kPatience + period_;
 }
 

@@ -92,6 +92,8 @@ void SampleRateMeter::judge_slices() {
     if (rate != kRightRate && keeps_to(rate)) changed_to_ = kUsualRates.at(rate);
   }
   is_catching_up_ = changed_to_ > kSampleRate && on_time_ && lead() <= to_seconds(kLongestQueue);
+  // A locked source's timestamps tell the time, so what has yet to reach that is a backlog.
+  if (is_locked_ && is_catching_up_) changed_to_.reset();
 }
 
 double SampleRateMeter::lead() const {

@@ -50,6 +50,15 @@ SoundFeed::SoundFeed(Setup setup, SoundFormat format, Timing timing, int ntp_ext
   if (!is_locked_) resampler_.emplace(format);
 }
 
+void SoundFeed::carry_on_from(const Feed& former) {
+  const auto* sound = dynamic_cast<const SoundFeed*>(&former);
+  if (sound == nullptr || is_locked_ || sound->meter_.is_right() != true) return;
+  // If its timestamps have jumped or its rate has changed, these find out as they do under one SSRC.
+  meter_ = sound->meter_;
+  steering_ = sound->steering_;
+  is_guided_ = sound->is_guided_;
+}
+
 bool SoundFeed::add(const Packet& packet) {
   if (packet.payload.empty()) return false;
   if (!payload_type_) payload_type_ = packet.payload_type;

@@ -63,6 +63,33 @@ TEST(LockedSound, PassesBitForBitAtEveryLevelAndRate) {
   }
 }
 
+TEST(FreeSound, ANewSsrcCostsOneFrameAtMost) {
+  for (Duration at = 3s; at < 3020ms; at += 1ms) {
+    Microphone microphone{.first = 12'345};
+    SoundGateway gateway(kStereo, Timing::kArrival);
+    gateway.listen(microphone, at);
+    ++microphone.packer.ssrc;
+    gateway.listen(microphone, 5s);
+    EXPECT_LE(gateway.missing(), 1) << at / 1ms;
+    EXPECT_GT(gateway.instant(gateway.frames.rbegin()->first, 0), 4.9);
+  }
+}
+
+TEST(FreeSound, ANewSsrcMayBringNewTimestamps) {
+  for (const std::int64_t jump : {-1'000'000'000, -100'000, 100'000, 1'000'000'000}) {
+    Microphone microphone{.first = 12'345};
+    SoundGateway gateway(kStereo, Timing::kArrival);
+    gateway.listen(microphone, 3s);
+    ++microphone.packer.ssrc;
+    microphone.packer.sequence += 5000;
+    microphone.first += jump;
+    gateway.listen(microphone, 8s);
+    EXPECT_LE(gateway.missing(), 25) << jump;
+    std::cout << "MISSING " << gateway.missing() << "\n";
+    EXPECT_GT(gateway.instant(gateway.frames.rbegin()->first, 0), 7.9);
+  }
+}
+
 TEST(LockedSound, AFrameIsDeliveredWithItsLastPacket) {
   Microphone microphone;
   SoundGateway gateway(kStereo, Timing::kSt2110);

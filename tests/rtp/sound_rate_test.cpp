@@ -174,6 +174,20 @@ TEST(SoundRate, ABacklogThatComesAtTwiceThePaceIsNoChangeOfRate) {
   EXPECT_THAT(outcome.rate_alarms, IsEmpty());
 }
 
+/// Held up for half a second, after which it comes at twice its pace.
+double like_twice_the_rate(double ms) { return std::max(0.0, 500 - std::fmod(ms, 5000) / 2); }
+
+TEST(SoundRate, ABacklogThatComesAtTwiceThePaceCostsALockedSoundNoFrame) {
+  const Outcome outcome = play(Timing::kSt2110, 1, like_twice_the_rate);
+  EXPECT_THAT(outcome.rate_alarms, IsEmpty());
+  EXPECT_EQ(outcome.missing, 0);
+}
+
+TEST(SoundRate, KnownBugABacklogThatComesAtTwiceThePaceCostsAFreeSoundNoFrame) {
+  const Outcome outcome = play(Timing::kArrival, 1, like_twice_the_rate);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+}
+
 TEST(SoundRate, OneStepInTheWayIsNoChangeOfRate) {
   std::set<std::string> alarms;
   for (int at = 0; at < 100 && alarms.empty(); at += 10)

@@ -121,6 +121,19 @@ TEST_P(TwoLegs, TheLateOneStillMendsAfterAnEncoderRestartsWithLowerNumbers) {
     EXPECT_EQ(venue.pictures[number], noise_picture(GetParam(), number)) << number - kToday;
 }
 
+TEST_P(TwoLegs, TheLateOneMendsJustAfterALossOfItsOwn) {
+  play(2, all, all);
+  std::vector<Datagrams> sent;
+  for (; next < kToday + 100; ++next) {
+    bring(0, from[0], sent.emplace_back(frame(next, packer)), (next - kToday) % 20 == 12 ? none : all);
+    // It is three frames behind at each frame's start, and two at its end.
+    const FrameNumber late = (next - 2 - kToday) % 20;
+    if (sent.size() > 2) bring(1, from[1], sent[sent.size() - 3], late == 9 || late == 10 ? none : all);
+  }
+  for (FrameNumber number = kToday + 10; number < next - 3; ++number)
+    EXPECT_EQ(venue.pictures[number], noise_picture(GetParam(), number)) << number - kToday;
+}
+
 TEST_P(TwoLegs, TheEarlyOneMayComeAndGo) {
   play(2, all, all);
   std::vector<Datagrams> sent;

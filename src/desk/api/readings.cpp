@@ -53,6 +53,19 @@ class Reader {
     }
   }
 
+  /// A time in milliseconds was another frame at an earlier rate, and a first answer is kept under that.
+  Readings with_earlier_rates(Readings readings, const Press& unread) const {
+    if (!unread.pressed_time || !unread.sequence) return readings;
+    for (const DeskHandle::FormerShow& former : desk_.former_shows()) {
+      if (former.show->rate == desk_.show()->rate) continue;
+      const std::optional<Press> before = read_if_possible(*former.show);
+      if (!before || *before->pressed_frame > frame_at(*former.show, former.ended)) continue;
+      readings.presses.front().may_be_misread = true;
+      readings.presses.push_back(only_asking(*before));
+    }
+    return readings;
+  }
+
   /// It is read by the present file, but may be the retry of one that an earlier file read.
   Readings undated(const Press& unread) const {
     Readings readings;
@@ -138,7 +151,7 @@ class Reader {
 Readings readings_of(const DeskHandle& desk, const Grant& grant, std::string_view type, const Json& body) {
   const Reader reader(desk, grant, type, body);
   const Press unread = read_name_and_date(*desk.show(), grant, body);
-  return unread.pressed_frame ? reader.dated(unread) : reader.undated(unread);
+  return unread.pressed_frame ? reader.with_earlier_rates(reader.dated(unread), unread) : reader.undated(unread);
 }
 
 void submit_in_turn(DeskHandle& desk, std::deque<Press> presses, ArrivedAt arrived,

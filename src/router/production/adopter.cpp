@@ -87,6 +87,7 @@ void Adopter::on_show(MonoTime now) {
       spdlog::warn("version {} of the show was forced, though {}", show->version, loss);
   }
   overtaken_.reset();
+  if (!shows_.empty()) old_names_.add(*shows_.back(), *show);
   if (shows_.size() >= kMostShows) {
     const auto is_unadopted = [&](const ShowPtr& each) { return each->version > adoption().version; };
     const auto skipped = std::ranges::find_if(shows_, is_unadopted);
@@ -213,6 +214,7 @@ void Adopter::judge(CommandBatch& batch) const {
       judged = batch.commands.erase(judged);
       continue;
     }
+    judged->is_leaving |= old_names_.mislead(command, *shows_.back(), id_);
     chill_new_sources(is_adopting ? offered_frame_ : frame_of_version(), *judged);
     judged->unknown_camera |= !fits(*show, command);
     ++judged;
