@@ -6,8 +6,10 @@
 
 **Cause.** The new SSRC's feed inherited the clock, but measured the rate and laid its course from nothing.
 
-**Fix.** It inherits those too, if the rate was right.
+**Fix.** It inherits those too, if the rate was right and the timestamps run on. Timestamps that begin anew are of a restart, which must still show its rate.
 
 **Test.** `FreeSound.ANewSsrc*`, and the case `new_ssrc_silences_a_free_sound`.
 
-**Cost.** A sender that comes back on the same port with a new SSRC and another rate airs until that is noticed, as it does under one SSRC.
+**Cost.** None.
+
+**A wrong guess.** At first it inherited them whatever the timestamps. An encoder that restarted at 44.1 kHz would then have aired until that was noticed.

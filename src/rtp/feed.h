@@ -64,8 +64,8 @@ class Feed {
   Feed& operator=(const Feed&) = delete;
   virtual ~Feed() = default;
 
-  /// Before its first packet, with the feed of the SSRC that its sender had until now.
-  virtual void carry_on_from(const Feed& /*former*/) {}
+  /// Before its first packet is added, with the feed of the SSRC that its sender had until now.
+  virtual void carry_on_from(const Feed& /*former*/, const Packet& /*first*/) {}
   /// False if the packet is of no use.
   virtual bool add(const Packet& packet) = 0;
   /// When it will have waited long enough for a packet, and `give_up` is to be called.

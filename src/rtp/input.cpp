@@ -242,7 +242,7 @@ void Input::align(MonoTime arrival, std::size_t leg, const Sender& sender, const
 void Input::take(const Sender& sender, const Packet& packet) {
   bool is_of_use = false;
   if (lock_.hear(now_, sender, packet.sequence) != Standing::kBarred) {
-    Feed& feed = feed_of(sender);
+    Feed& feed = feed_of(sender, packet);
     feed.heard_at = now_;
     is_of_use = feed.add(packet);
   }
@@ -253,14 +253,14 @@ void Input::take(const Sender& sender, const Packet& packet) {
   }
 }
 
-Feed& Input::feed_of(const Sender& sender) {
+Feed& Input::feed_of(const Sender& sender, const Packet& packet) {
   if (const auto known = feeds_.find(sender); known != feeds_.end()) return *known->second;
   if (feed_to_judge(now_) == nullptr) first_heard_ = sender;
   // A new SSRC at the holder's port mostly has the same clock, which need not be learned again.
   const auto held = lock_.holder() ? feeds_.find(*lock_.holder()) : feeds_.end();
   const Feed* former = held != feeds_.end() && held->first.address == sender.address ? held->second.get() : nullptr;
   auto feed = new_feed({*this, sender, rate_, former != nullptr ? former->numberer : new_numberer(), pool_});
-  if (former != nullptr) feed->carry_on_from(*former);
+  if (former != nullptr) feed->carry_on_from(*former, packet);
   std::erase_if(feeds_, [&](const auto& entry) { return !lock_.remembers(entry.first); });
   return *feeds_.emplace(sender, std::move(feed)).first->second;
 }

@@ -109,7 +109,7 @@ class Input final : Feed::Owner {
   std::optional<Duration> wait_for_expected(const Address& name) const;
   void take(const Sender& sender, const Packet& packet);
   MonoTime due(const Sender& sender, const Feed& feed) const;
-  Feed& feed_of(const Sender& sender);
+  Feed& feed_of(const Sender& sender, const Packet& packet);
   std::unique_ptr<Feed> new_feed(Feed::Setup setup) const;
   Numberer new_numberer() const;
   bool is_used(FrameNumber frame) const { return frame <= used_until_ || used_.contains(frame); }

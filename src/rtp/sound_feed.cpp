@@ -50,10 +50,12 @@ SoundFeed::SoundFeed(Setup setup, SoundFormat format, Timing timing, int ntp_ext
   if (!is_locked_) resampler_.emplace(format);
 }
 
-void SoundFeed::carry_on_from(const Feed& former) {
+void SoundFeed::carry_on_from(const Feed& former, const Packet& first) {
   const auto* sound = dynamic_cast<const SoundFeed*>(&former);
-  if (sound == nullptr || is_locked_ || sound->meter_.is_right() != true) return;
-  // If its timestamps have jumped or its rate has changed, these find out as they do under one SSRC.
+  if (sound == nullptr || is_locked_ || sound->meter_.is_right() != true || !sound->previous_) return;
+  // Timestamps that begin anew are of a restart, which may have brought another rate.
+  const std::int32_t step = ticks_between(sound->previous_->timestamp, first.timestamp);
+  if (step <= 0 || step > samples_of(kLongestGap)) return;
   meter_ = sound->meter_;
   steering_ = sound->steering_;
   is_guided_ = sound->is_guided_;

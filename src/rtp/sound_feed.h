@@ -23,7 +23,7 @@ class SoundFeed final : public Feed {
 
   SoundFeed(Setup setup, SoundFormat format, Timing timing, int ntp_extension);
 
-  void carry_on_from(const Feed& former) override;
+  void carry_on_from(const Feed& former, const Packet& first) override;
   bool add(const Packet& packet) override;
   MonoTime due() const override { return waits_.empty() ? kNever : waits_.begin()->second; }
   void give_up() override { make_frames_until(0); }

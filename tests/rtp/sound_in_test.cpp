@@ -75,19 +75,15 @@ TEST(FreeSound, ANewSsrcCostsOneFrameAtMost) {
   }
 }
 
-TEST(FreeSound, ANewSsrcMayBringNewTimestamps) {
-  for (const std::int64_t jump : {-1'000'000'000, -100'000, 100'000, 1'000'000'000}) {
-    Microphone microphone{.first = 12'345};
-    SoundGateway gateway(kStereo, Timing::kArrival);
-    gateway.listen(microphone, 3s);
-    ++microphone.packer.ssrc;
-    microphone.packer.sequence += 5000;
-    microphone.first += jump;
-    gateway.listen(microphone, 8s);
-    EXPECT_LE(gateway.missing(), 25) << jump;
-    std::cout << "MISSING " << gateway.missing() << "\n";
-    EXPECT_GT(gateway.instant(gateway.frames.rbegin()->first, 0), 7.9);
-  }
+TEST(FreeSound, ANewSsrcWithNewTimestampsMustShowItsRate) {
+  Microphone microphone{.first = 12'345};
+  SoundGateway gateway(kStereo, Timing::kArrival);
+  gateway.listen(microphone, 3s);
+  gateway.frames.clear();
+  Microphone restarted{.rate = 44'100, .first = 1'000'000, .sample = 133'000};
+  restarted.packer.ssrc = microphone.packer.ssrc + 1;
+  gateway.listen(restarted, 6s);
+  EXPECT_THAT(gateway.frames, IsEmpty());
 }
 
 TEST(LockedSound, AFrameIsDeliveredWithItsLastPacket) {
