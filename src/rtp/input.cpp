@@ -258,7 +258,8 @@ Feed& Input::feed_of(const Sender& sender, const Packet& packet) {
   if (feed_to_judge(now_) == nullptr) first_heard_ = sender;
   // A new SSRC at the holder's port mostly has the same clock, which need not be learned again.
   const auto held = lock_.holder() ? feeds_.find(*lock_.holder()) : feeds_.end();
-  const Feed* former = held != feeds_.end() && held->first.address == sender.address ? held->second.get() : nullptr;
+  const Feed* former =
+      held != feeds_.end() && held->first.address == sender.address ? held->second.get() : nullptr;
   auto feed = new_feed({*this, sender, rate_, former != nullptr ? former->numberer : new_numberer(), pool_});
   if (former != nullptr) feed->carry_on_from(*former, packet);
   std::erase_if(feeds_, [&](const auto& entry) { return !lock_.remembers(entry.first); });

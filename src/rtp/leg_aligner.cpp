@@ -50,7 +50,8 @@ bool LegAligner::may_be_filled(const Held& after) const {
   if (!other || ahead(other->sequence) >= ahead(after.packet.view().sequence)) return false;
   // What the other leg has lost since its last packet does not put it further behind.
   const Duration silence = std::clamp(after.arrival - heard_at_.at(1 - after.leg), 0ns, kLongestBurst);
-  const Duration skew = span_of(ticks_between(other->timestamp, after.packet.view().timestamp), clock_rate_) - silence;
+  const Duration skew =
+      span_of(ticks_between(other->timestamp, after.packet.view().timestamp), clock_rate_) - silence;
   // While the late leg is the one on air, to wait for it makes nothing later than it already is.
   return running_on_ != after.leg || skew <= kPatience + period_;
 }

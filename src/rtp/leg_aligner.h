@@ -51,7 +51,7 @@ class LegAligner {
   std::optional<std::int64_t> next_;  ///< The sequence number that is awaited, unwrapped.
   std::map<std::int64_t, Held> held_;
   std::array<std::optional<Header>, 2> latest_;  ///< By leg.
-  std::array<MonoTime, 2> heard_at_{};  ///< When those came.
+  std::array<MonoTime, 2> heard_at_{};           ///< When those came.
   std::size_t running_on_ = 0;                   ///< The leg of the last packet that was handed on.
   MonoTime filled_at_;
 };

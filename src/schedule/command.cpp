@@ -158,7 +158,8 @@ std::string explain(Reason reason) {
     case Reason::kSeveralBookings:
       return "several bookings have had that sender and number, so cancel by frame";
     case Reason::kLeaving:
-      return "it would use a source, output or sound level that a new show file takes away, or a name that it gives to another";
+      return "it would use a source, output or sound level that a new show file takes away, or a name that "
+             "it gives to another";
   }
   return "for a reason that this version does not know";
 }

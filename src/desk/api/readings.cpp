@@ -151,7 +151,8 @@ class Reader {
 Readings readings_of(const DeskHandle& desk, const Grant& grant, std::string_view type, const Json& body) {
   const Reader reader(desk, grant, type, body);
   const Press unread = read_name_and_date(*desk.show(), grant, body);
-  return unread.pressed_frame ? reader.with_earlier_rates(reader.dated(unread), unread) : reader.undated(unread);
+  return unread.pressed_frame ? reader.with_earlier_rates(reader.dated(unread), unread)
+                              : reader.undated(unread);
 }
 
 void submit_in_turn(DeskHandle& desk, std::deque<Press> presses, ArrivedAt arrived,

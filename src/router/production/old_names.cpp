@@ -50,7 +50,8 @@ bool OldNames::mislead(const Command& command, const Show& show, Id production) 
     const std::vector<Renaming>* all = lookup(renamings_, id);
     if (all == nullptr) return false;
     const auto first = std::ranges::upper_bound(*all, command.version, {}, &Renaming::version);
-    return first != all->end() && names_another(show, first->old_name, id) && command.pressed > show.productions.at(production).first_due_from(show.rate, first->applied_at);
+    return first != all->end() && names_another(show, first->old_name, id) &&
+           command.pressed > show.productions.at(production).first_due_from(show.rate, first->applied_at);
   });
 }
 
