@@ -1,7 +1,12 @@
 """switching.md: a dated command means the names of its press, and a refusal has changed nothing. b/desk is cut off while a file swaps the names of two
 cameras. A take from after the swap is acknowledged at a/desk, and retried at b/desk just before its link returns. There it is `refused`, though it aired.
 --fresh sends it to b/desk alone, which airs the other camera. --undated leaves its date out, and --long keeps the desk away for 4 s more. --control swaps nothing."""
-from known_rig import *
+import sys
+import threading
+import time
+
+from known_rig import (CONTROL, Air, Plant, cut_off, expect, finish, frame_now, give_up, own_namespaces, production, routers, show_text,
+                       wait_for)
 
 own_namespaces()
 NODES = ["v", *routers("a"), "a/receiver", "a/desk", "b/desk"]

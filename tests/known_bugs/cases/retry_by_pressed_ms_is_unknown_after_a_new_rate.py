@@ -1,5 +1,7 @@
 """CHANGELOG.md: a retry gets its first answer after a new rate. One that is dated by `pressed_ms` gets `unknown`. --control dates it by `pressed_frame`."""
-from known_rig import *
+import time
+
+from known_rig import CONTROL, Plant, expect, finish, frame_now, give_up, production, routers, show_text, wait_for
 
 NODES = ["v", *routers("a"), "a/receiver", "a/desk"]
 
