@@ -8,7 +8,7 @@
 
 **Fix.** Each router notes what each version renames (`OldNames`). It refuses a command of an older version if one of its names had passed to something else by its press. A command of an older version whose number is in use is `unknown`. Both are decided when the command is offered, since the router may have been cut off with the desk.
 
-**Test.** The case `away_desk_misreads_swapped_names`, plain and with `--fresh`, `--undated` and `--long`.
+**Test.** The case `away_desk_misreads_swapped_names`, plain and with `--fresh` and `--undated`.
 
 **Cost.** A take of a swapped name is refused if it is pressed between the apply and its own desk's reload. So is a panel's take of that source.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** The port, sequence numbers and timestamps ran on, and 500 ms were silent.
 
-**Cause.** The new SSRC's feed inherited the clock, but measured the rate and laid its course from nothing.
+**Cause.** The new SSRC's feed inherited the clock, but measured the rate, laid its course and gathered its samples from nothing.
 
 **Fix.** It inherits those too, if the rate was right and the timestamps run on. Timestamps that begin anew are of a restart, which must still show its rate.
 

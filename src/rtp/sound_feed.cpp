@@ -59,6 +59,11 @@ void SoundFeed::carry_on_from(const Feed& former, const Packet& first) {
   meter_ = sound->meter_;
   steering_ = sound->steering_;
   is_guided_ = sound->is_guided_;
+  // The frame that is under way is finished here.
+  misfits_ = sound->misfits_;
+  ring_ = sound->ring_;
+  coded_ = sound->coded_;
+  next_frame_ = sound->next_frame_;
 }
 
 bool SoundFeed::add(const Packet& packet) {

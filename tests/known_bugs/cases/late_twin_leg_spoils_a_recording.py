@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from connectors_rig import own_network
-from feeds_rig import CONTROL, SIDECAR_PORT, Numbered, Show, alarms, metric, recorded
+from feeds_rig import CONTROL, SIDECAR_PORT, Numbered, Show, metric, recorded
 from rig import camera_keys, expect, finish, give_up, output_keys, wait_for
 from twins_rig import HUB, PICTURE_LEGS, TWIN, hub_keys, legs, venue_keys, whole_text
 

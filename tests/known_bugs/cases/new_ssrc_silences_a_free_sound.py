@@ -2,7 +2,6 @@
 timestamps run on. With --control the sound is locked.
 """
 import sys
-import time
 
 from rig import expect, finish
 from sound_rig import Microphone, is_tone, listen, on_air, settle, sound_keys, tone
