@@ -50,6 +50,22 @@ SoundFeed::SoundFeed(Setup setup, SoundFormat format, Timing timing, int ntp_ext
   if (!is_locked_) resampler_.emplace(format);
 }
 
+void SoundFeed::carry_on_from(const Feed& former, const Packet& first) {
+  const auto* sound = dynamic_cast<const SoundFeed*>(&former);
+  if (sound == nullptr || is_locked_ || sound->meter_.is_right() != true || !sound->previous_) return;
+  // Timestamps that begin anew are of a restart, which may have brought another rate.
+  const std::int32_t step = ticks_between(sound->previous_->timestamp, first.timestamp);
+  if (step <= 0 || step > samples_of(kLongestGap)) return;
+  meter_ = sound->meter_;
+  steering_ = sound->steering_;
+  is_guided_ = sound->is_guided_;
+  // The frame that is under way is finished here.
+  misfits_ = sound->misfits_;
+  ring_ = sound->ring_;
+  coded_ = sound->coded_;
+  next_frame_ = sound->next_frame_;
+}
+
 bool SoundFeed::add(const Packet& packet) {
   if (packet.payload.empty()) return false;
   if (!payload_type_) payload_type_ = packet.payload_type;

@@ -63,6 +63,29 @@ TEST(LockedSound, PassesBitForBitAtEveryLevelAndRate) {
   }
 }
 
+TEST(FreeSound, ANewSsrcCostsOneFrameAtMost) {
+  for (Duration at = 3s; at < 3020ms; at += 1ms) {
+    Microphone microphone{.first = 12'345};
+    SoundGateway gateway(kStereo, Timing::kArrival);
+    gateway.listen(microphone, at);
+    ++microphone.packer.ssrc;
+    gateway.listen(microphone, 5s);
+    EXPECT_LE(gateway.missing(), 1) << at / 1ms;
+    EXPECT_GT(gateway.instant(gateway.frames.rbegin()->first, 0), 4.9);
+  }
+}
+
+TEST(FreeSound, ANewSsrcWithNewTimestampsMustShowItsRate) {
+  Microphone microphone{.first = 12'345};
+  SoundGateway gateway(kStereo, Timing::kArrival);
+  gateway.listen(microphone, 3s);
+  gateway.frames.clear();
+  Microphone restarted{.rate = 44'100, .first = 1'000'000, .sample = 133'000};
+  restarted.packer.ssrc = microphone.packer.ssrc + 1;
+  gateway.listen(restarted, 6s);
+  EXPECT_THAT(gateway.frames, IsEmpty());
+}
+
 TEST(LockedSound, AFrameIsDeliveredWithItsLastPacket) {
   Microphone microphone;
   SoundGateway gateway(kStereo, Timing::kSt2110);
