@@ -9,11 +9,21 @@
 #include "show/private_file.h"
 #include "show/read_failure.h"
 #include "show/setting.h"
+#include "wire/codec.h"
 
 namespace framelock {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// The gateways of every show that this one has run, itself included. An earlier release kept no such record.
+constexpr std::string_view kFellowsRecord = "show/fellows";
+using Fellows = std::set<Id>;
+
+std::optional<Fellows> saved_fellows(const Records& records) {
+  const std::optional<Buffer> record = records.get(kFellowsRecord);
+  return record ? decode<Fellows>(*record) : std::nullopt;
+}
 
 /// Of twins that share a machine, the first is the heir.
 bool may_inherit(const Show& show, const NodeConfig& self) {
@@ -44,18 +54,35 @@ bool has_a_connection_for(const NodeShow& show, const fs::path& file) {
 
 }  // namespace
 
-void inherit_connections(const NodeShow& show) try {
+void note_never_started(Records& records) { records.put(std::string(kFellowsRecord), encode(Fellows()), {}); }
+
+void note_fellow_gateways(NodeShow& show) {
+  if (show.self().role != Role::kVenue) return;
+  Fellows fellows = saved_fellows(show.records()).value_or(Fellows());
+  const std::size_t known = fellows.size();
+  for (const auto& [id, node] : show.show()->nodes) {
+    if (node.role == Role::kVenue) fellows.insert(id);
+  }
+  if (fellows.size() > known) show.records().put(std::string(kFellowsRecord), encode(fellows), {});
+}
+
+void inherit_connections(NodeShow& show) try {
   const fs::path& own = show.self().nmos.store;
   if (!may_inherit(*show.show(), show.self()) || !fs::exists(own.parent_path()) || fs::exists(own)) return;
+  const std::optional<Fellows> saved = saved_fellows(show.records());
+  if (!saved && show.home().exists()) return;  // It cannot tell which nodes were its twins.
+  const Fellows fellows = saved.value_or(Fellows());
   const auto home_of = [&](const fs::path& file) {
     return Home(show.own_file().path(), show.home().show(), owner_of(file));
   };
   fs::path latest;
   // Each start saves that record.
-  fs::file_time_type since = RecordFolder::saved_at(show.home().folder(), kIdentityRecord);
+  fs::file_time_type since = fellows.empty() ? fs::file_time_type::min()
+                                             : RecordFolder::saved_at(show.home().folder(), kIdentityRecord);
   for (const fs::path& file : fs::directory_iterator(own.parent_path())) {
     if (file.extension() != own.extension() || show.show()->nodes.contains(owner_of(file)) ||
-        !home_of(file).exists() || fs::last_write_time(file) <= since || !has_a_connection_for(show, file))
+        fellows.contains(owner_of(file)) || !home_of(file).exists() || fs::last_write_time(file) <= since ||
+        !has_a_connection_for(show, file))
       continue;
     latest = file;
     since = fs::last_write_time(file);

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/desk_client.h"
 #include "cli/fetch_version.h"
+#include "cli/inherited_connections.h"
 #include "io/record_folder.h"
 #include "io/store.h"
 #include "setup/home.h"
@@ -56,6 +57,7 @@ void join(const JoinOptions& options) {
   if (saved_version(records).value_or(Version{}).number < version.number)
     records.put(std::string(kVersionRecord), encode(version), {});
   if (!home.exists()) {
+    if (node->role == Role::kVenue) note_never_started(records);
     records.put(std::string(kIdentityRecord),
                 encode(Identity{version.show, node->id, file.filename(), node->name}), {});
     records.wait(1min);

@@ -74,9 +74,10 @@ NodeProcess::NodeProcess(NodeShow& show, const drill::Instruments& instruments, 
       config_(show.self()),
       keyring_(load_bundle(*show.show(), config_)),
       host_(config_, platform(), instruments_.make_observer) {
-  if (!config_.nmos.listen.is_set()) return;
-  inherit_connections(show);
-  nmos_.emplace(show.show(), show.hosts(), config_.id, platform());
+  const bool has_nmos = config_.nmos.listen.is_set();
+  if (has_nmos) inherit_connections(show);
+  note_fellow_gateways(show);
+  if (has_nmos) nmos_.emplace(show.show(), show.hosts(), config_.id, platform());
 }
 
 NodeSetup NodeProcess::setup(Records& records) {
@@ -195,6 +196,7 @@ NodeShow::Step NodeProcess::follow_names(Node& node) {
 
 void NodeProcess::use_show(Node& node) {
   const ShowPtr show = show_.show();
+  note_fellow_gateways(show_);
   prepare(*show);
   node.reload(show);
   nmos_ ? nmos_->reload(show, show_.hosts()) : reload_services(show);

@@ -153,6 +153,19 @@ class Server::Parts final : private http::Handler {
     const NodeConfig& node() const { return show->nodes.at(self); }
   };
 
+  struct LetIn {
+    ArrivedAt read;
+    ArrivedAt at;
+    std::string stream;
+  };
+
+  /// A change that came on a quiet connection.
+  struct Waiter {
+    const http::Request* request = nullptr;  ///< Only compared. A later one may have the same address.
+    ArrivedAt arrived;
+    ArrivedAt read;
+  };
+
   PatchBay new_bay(Id self, Machine machine) const {
     return {file_, self, std::move(machine), [this](const std::string& record) {
               if (is_unread_)
@@ -191,7 +204,7 @@ class Server::Parts final : private http::Handler {
     if (!is_accepted_change(bay_.node(), request))
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
     if (may_be_overtaken(request)) return reply(held_up_response());
-    let_in_.push_back({ArrivedAt::clock::now(), stream_in(request)});
+    let_in_.push_back({read_at(request), ArrivedAt::clock::now(), stream_in(request)});
     changes_.emplace_back(request, std::move(reply));
     neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
       // This node may have been away. A twin that is known to be silent is not waited for.
@@ -204,16 +217,29 @@ class Server::Parts final : private http::Handler {
   /// A network that was down delivers it late, when its client may have made another change, here or at the
   /// twin.
   bool is_void_if_abandoned(const http::Request& request, Duration quiet) const override {
-    return quiet > kClientsPatience && is_accepted_change(bay_.node(), request);
+    if (quiet <= kClientsPatience || !is_accepted_change(bay_.node(), request)) return false;
+    made_to_wait_.push_back({&request, request.arrived, ArrivedAt::clock::now()});
+    return true;
   }
 
-  /// Requests that waited together, through a pause, come in any order.
+  /// Dates of arrival are too coarse to order requests that are milliseconds apart.
+  ArrivedAt read_at(const http::Request& request) const {
+    const auto waiter = std::ranges::find_if(made_to_wait_, [&](const Waiter& each) {
+      return each.request == &request && each.arrived == request.arrived;
+    });
+    return waiter == made_to_wait_.end() ? ArrivedAt::clock::now() : waiter->read;
+  }
+
+  /// Requests that waited together, through a pause, come in any order. One that had to wait for a sign
+  /// of its client may have been passed by a later one.
   bool may_be_overtaken(const http::Request& request) const {
     const std::string stream = stream_in(request);
-    return is_old(request) && std::ranges::any_of(let_in_, [&](const auto& other) {
-             return other.first > request.arrived &&
-                    (other.second == stream || other.second.empty() || stream.empty());
-           });
+    const bool was_paused = is_old(request);
+    const ArrivedAt read = read_at(request);
+    return std::ranges::any_of(let_in_, [&](const LetIn& other) {
+      return (was_paused ? other.at > request.arrived : other.read > read) &&
+             (other.stream == stream || other.stream.empty() || stream.empty());
+    });
   }
 
   /// Changes that are under way may have been judged without that receiver, so its answer waits behind them.
@@ -440,8 +466,9 @@ class Server::Parts final : private http::Handler {
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;
   bool is_looking_out_ = false;
-  std::optional<std::vector<SentStream>> heard_since_;  ///< For a change, since the lookout asked.
-  boost::circular_buffer<std::pair<ArrivedAt, std::string>> let_in_{kMaxConnections};  ///< The last changes.
+  std::optional<std::vector<SentStream>> heard_since_;     ///< For a change, since the lookout asked.
+  boost::circular_buffer<LetIn> let_in_{kMaxConnections};  ///< The last changes.
+  mutable boost::circular_buffer<Waiter> made_to_wait_{kMaxConnections};
   ArrivedAt followed_at_;  ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
   /// In the order that they came, each until the other receivers have been asked.

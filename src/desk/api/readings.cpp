@@ -38,10 +38,12 @@ class Reader {
       }
       // A desk that was away got the next file late. Its client may have had either.
       const Show& next = at == 0 ? *desk_.show() : *formers[at - 1].show;
-      const bool was_outdated = *press->pressed_frame > show.rate.frame_at(next.applied_at + kUsualPatience);
+      const bool has_gap = may_have_missed_a_file(formers[at], next);
+      const bool was_outdated =
+          has_gap || *press->pressed_frame > show.rate.frame_at(next.applied_at + kUsualPatience);
       const std::optional<Press> rival = was_outdated ? read_if_possible(next) : std::nullopt;
-      return rival && !mean_the_same(*press, *rival) ? in_doubt({*press, *rival})
-                                                     : read_by(show, *std::move(press));
+      if (rival && !mean_the_same(*press, *rival)) return in_doubt({*press, *rival});
+      return has_gap && predates_the_desk(*press) ? in_doubt({*press}) : read_by(show, *std::move(press));
     }
     try {
       return read_by(*desk_.show(), read(*desk_.show()));
@@ -120,6 +122,13 @@ class Reader {
     return read(show);
   } catch (const ApiError&) {
     return std::nullopt;
+  }
+
+  /// One file may take two versions, of which a desk that keeps up may skip the first, its proposal.
+  bool may_have_missed_a_file(const DeskHandle::FormerShow& former, const Show& next) const {
+    const bool came_late =
+        frame_at(next, former.ended) > next.rate.frame_at(next.applied_at + kUsualPatience);
+    return next.version > former.show->version + (came_late ? 1 : 2);
   }
 
   /// It may have been pressed under a still earlier file, which this desk never had.
