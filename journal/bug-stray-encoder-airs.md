@@ -38,3 +38,6 @@ A machine that has closed three ports within 6 s is now taken to be restarting a
 
 **A connected socket passed for closed,** since the question came from another port. The test of the media fixes found it. The gateway now asks from the input's own socket, and reads the answer from that socket's queue of errors. It costs one more system call for each read, in the second after a question.
 Tests: `stray_airs_in_the_pause_of_a_connected_encoder` and `AskingAPort.*`. A socket that is connected to a multicast group still passes for closed, since no packet can come from a group.
+
+The test of that fix found two more. An input at a broadcast address got no answers either, so a restart cost 10 s. That regression is mended: `restarted_encoder_to_a_broadcast_address_waits_10_s`.
+A wildcard input asks from the address that its route gives, which may not be the one that the encoder called: `stray_airs_at_a_gateways_second_address`. That is open. It needs the called address of each sender, from `IP_PKTINFO` on every packet, and was not built.

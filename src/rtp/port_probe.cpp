@@ -9,6 +9,7 @@
 #include <system_error>
 #include <utility>
 
+#include "io/interfaces.h"
 #include "show/address_kind.h"
 
 namespace framelock::rtp {
@@ -18,6 +19,11 @@ namespace {
 void keep_errors(const UdpSocket& socket, int keeps) {
   setsockopt(socket.fd(), SOL_IP, IP_RECVERR, &keeps, sizeof keeps);
   setsockopt(socket.fd(), SOL_IPV6, IPV6_RECVERR, &keeps, sizeof keeps);
+}
+
+/// The kernel gives none to a socket that is bound to a group, or to a broadcast address.
+bool gets_answers(const Address& bound) {
+  return is_wildcard(bound) || is_loopback(bound) || !interface_with(bound).empty();
 }
 
 bool is_refusal(msghdr& message) {
@@ -54,8 +60,7 @@ bool PortProbe::is_closed(MonoTime now, const Address& port, const RtpInput& inp
   hear(now, socket, answers);
   if (std::exchange(port_, port) != port) end(socket);
   if (is_closed_ || (asked_at_ && now < *asked_at_ + kAskEvery)) return is_closed_;
-  // The kernel would give no answer to a socket that is bound to a group.
-  if (is_multicast(input.listen) && !own_socket_)
+  if (!asked_at_ && !gets_answers(input.listen))
     own_socket_.emplace(Address{.v6 = port.v6}, UdpOptions{.interface = input.interface});
   const UdpSocket& asker = own_socket_ ? *own_socket_ : socket;
   asked_at_ = now;

@@ -37,7 +37,7 @@ class PortProbe {
  private:
   void end(const UdpSocket& socket);
 
-  std::optional<UdpSocket> own_socket_;  ///< For a multicast input.
+  std::optional<UdpSocket> own_socket_;  ///< If the input's would get no answer.
   Address port_;
   std::optional<MonoTime> asked_at_;
   bool is_closed_ = false;
