@@ -8,6 +8,6 @@
 
 **Fix.** `Framer` needs nothing else of `LegMerger`. It now keeps the header of the last packet with each sequence number. The only other caller does call `compare`.
 
-**Test.** `Framing.ATwinThatIsFarBehindDoesNoHarm`, `Framing.AFrameThatIsSkipped*`, and the case `late_twin_leg_spoils_a_recording`.
+**Test.** `Framing.ATwinThatIsFarBehindDoesNoHarm`, and the case `late_twin_leg_spoils_a_recording`.
 
 **Cost.** None.

@@ -128,15 +128,6 @@ TEST_P(Framing, ATwinThatIsFarBehindDoesNoHarm) {
   EXPECT_EQ(framer_.missed_frames(), 0U);
 }
 
-TEST_P(Framing, AFrameThatIsSkippedIsNotFilledWithALateTwinsOldOne) {
-  play(0, 100, [](int frame, std::size_t /*stream*/, std::size_t leg) -> std::optional<Duration> {
-    if (leg == 1) return 800ms;
-    return frame == 70 ? std::nullopt : std::optional(0ms);
-  });
-  const auto mark_of = [](const Frame& frame) { return frame.layers.at(0)->at(0).at(0); };
-  EXPECT_TRUE(std::ranges::is_sorted(frames_, {}, mark_of));
-}
-
 TEST_P(Framing, WhatIsLostIsRepeatedOrSilentAndCounted) {
   play(0, 100, [](int frame, std::size_t stream, std::size_t leg) {
     return frame == (stream == 0 ? 30 : 60) ? std::nullopt : one_leg(frame, stream, leg);

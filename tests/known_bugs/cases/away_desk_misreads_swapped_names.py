@@ -1,6 +1,7 @@
 """switching.md: a dated command means the names of its press, and a refusal has changed nothing. b/desk is cut off while a file swaps the names of two
 cameras. A take from after the swap is acknowledged at a/desk, and retried at b/desk just before its link returns. There it is `refused`, though it aired.
---fresh sends it to b/desk alone, which airs the other camera. --undated, with that, leaves its date out. --control swaps nothing."""
+--fresh sends it to b/desk alone, which airs the other camera. --undated, with that, leaves its date out.
+With --fresh --restart the routers restart in turn after the swap, and so forget the old names. --control swaps nothing."""
 import sys
 import threading
 import time
@@ -28,6 +29,11 @@ with Air(), Plant(text(["left", "right"], 30)) as plant:
     threading.Thread(target=plant.run, args=("apply", "show.toml"), daemon=True).start()
     wait_for(lambda: all("as version 2" in plant.log(name) for name in ["a/desk", *routers("a")]), 10, 0.01) or give_up("the file was not applied")
     time.sleep(0.2)
+    for name in routers("a") * ("--restart" in sys.argv):
+        plant.end(name)
+        plant.start(name)
+        time.sleep(1)
+        plant.settle(routers("a"))
     take = {"changes": {"p/out0": ["v/left"]}, "sender": "c", "sequence": 1, "patience_ms": 5000}
     take |= {} if "--undated" in sys.argv else {"pressed_frame": frame_now()}
     first = None if "--fresh" in sys.argv else plant.call("/v1/takes", take)[1]
