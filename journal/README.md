@@ -190,118 +190,29 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
-| [shuffle-test-lost-its-place](bug-shuffle-test-lost-its-place.md) | The test of shuffles lost its place after one missing frame. |
-| [tap-on-a-replaced-button](bug-tap-on-a-replaced-button.md) | A test of the console tapped a button that had just been replaced. |
-| [fetches-from-a-late-gateway](bug-fetches-from-a-late-gateway.md) | Routers kept fetching frames that a late gateway had not sent. |
-| [refreshed-copy-passes-for-an-edit](bug-refreshed-copy-passes-for-an-edit.md) | A copy that was only refreshed passed for an edit. |
-| [reset-with-fewer-routers](bug-reset-with-fewer-routers.md) | `reset` failed if the next show had fewer routers. |
-| [restart-with-new-stores](bug-restart-with-new-stores.md) | `apply --restart` with new `stores` still emptied every router. |
-| [upgrade-changes-own-settings](bug-upgrade-changes-own-settings.md) | The upgrade changed a machine's binds, addresses and listeners. |
-| [applied-certificate-path](bug-applied-certificate-path.md) | An applied certificate path ended the desk. |
-| [applied-recording-folder-is-ignored](bug-applied-recording-folder-is-ignored.md) | `apply` could no longer move a recording. |
-| [desk-serves-plain-http](bug-desk-serves-plain-http.md) | A desk took tokens by plain HTTP on every address. |
-| [no-withdrawal-at-some-desks](bug-no-withdrawal-at-some-desks.md) | No token could be listed or withdrawn at some desks. |
-| [applied-secrets-path-stops-every-restart](bug-applied-secrets-path-stops-every-restart.md) | Applied secrets path stops every restart. |
-| [backup-does-not-start-at-other-addresses](bug-backup-does-not-start-at-other-addresses.md) | Backup does not start at other addresses. |
-| [cleared-preview-airs](bug-cleared-preview-airs.md) | A clear left a preview, and a take aired it. |
-| [continued-volume-passed-over](bug-continued-volume-passed-over.md) | A short log passed for whole after a restart. |
-| [damaged-answer](bug-damaged-answer.md) | A retry could get an answer that memory had damaged. |
-| [dead-venue-sheds-other-outputs](bug-dead-venue-sheds-other-outputs.md) | A venue that was cut off took other venues' outputs off air. |
-| [deleted-pages-come-back](bug-deleted-pages-come-back.md) | Deleted pages came back with a router that had been away. |
-| [edited-addresses-are-dropped-for-good](bug-edited-addresses-are-dropped-for-good.md) | Edited addresses are dropped for good. |
-| [followed-sound-is-no-use](bug-followed-sound-is-no-use.md) | A file took away a sound that a level followed. |
-| [follower-kept-old-leaders-bookings](bug-follower-kept-old-leaders-bookings.md) | A follower with a new leader aired the old one's bookings. |
-| [follower-left-behind](bug-follower-left-behind.md) | A follower stayed on the wrong camera. |
-| [forced-move-back-revives-a-booking](bug-forced-move-back-revives-a-booking.md) | A cancelled booking aired after a forced move back. |
-| [forced-move-hides-its-loss](bug-forced-move-hides-its-loss.md) | A forced move lost more than its dry run said. |
-| [forced-off-hub-acknowledges](bug-forced-off-hub-acknowledges.md) | A hub that had been forced off went on acknowledging. |
-| [go-of-another-matrix](bug-go-of-another-matrix.md) | A go cut without its crosspoint of another matrix. |
-| [green-lamp-on-anothers-preview](bug-green-lamp-on-anothers-preview.md) | The green lamp showed one camera, and the take aired another. |
-| [group-readable-tokens](bug-group-readable-tokens.md) | A store that its group could read lost its tokens and withdrawals. |
-| [hung-recorder-holds-its-receiver](bug-hung-recorder-holds-its-receiver.md) | A hung recording disk took a receiver's outputs off air. |
-| [hung-recorder-holds-new-sidecars](bug-hung-recorder-holds-new-sidecars.md) | A recording that was moved off a hung disk never began. |
-| [jitter-amid-cuts](bug-jitter-amid-cuts.md) | A burst of jitter amid cold cuts cost frames. |
-| [join-takes-a-file-that-its-key-did-not-sign](bug-join-takes-a-file-that-its-key-did-not-sign.md) | Join takes a file that its key did not sign. |
-| [lamp-between-two-desks](bug-lamp-between-two-desks.md) | A lamp blinked between two desks of different productions. |
-| [last-shows-bundle-opens-the-next](bug-last-shows-bundle-opens-the-next.md) | Last shows bundle opens the next. |
-| [log-misses-moved-channels](bug-log-misses-moved-channels.md) | The log missed `channels` that moved to another level. |
-| [log-names-a-silent-sound](bug-log-names-a-silent-sound.md) | The log named a sound that aired as silence. |
-| [long-patience](bug-long-patience.md) | A patience of over 30 s was not kept. |
-| [long-trailer](bug-long-trailer.md) | A long trailer ended any node. |
-| [move-after-the-upgrade](bug-move-after-the-upgrade.md) | A move just after the upgrade threw a schedule away. |
-| [move-blames-a-dead-router](bug-move-blames-a-dead-router.md) | A plain move raised an alarm about a dead router. |
-| [move-ends-before-its-log](bug-move-ends-before-its-log.md) | A move ended before its log was copied. |
-| [narrow-token-learns-names](bug-narrow-token-learns-names.md) | A narrow token could tell which hidden names exist. |
-| [new-stores-path-empties-every-router](bug-new-stores-path-empties-every-router.md) | New stores path empties every router. |
-| [next-shows-log-is-never-whole](bug-next-shows-log-is-never-whole.md) | Next shows log is never whole. |
-| [nmos-activation-on-a-full-disk](bug-nmos-activation-on-a-full-disk.md) | An NMOS activation that a full disk dropped was made at a restart. |
-| [nmos-half-rate](bug-nmos-half-rate.md) | NMOS refused a half-rate camera's own SDP file. |
-| [nmos-missed-activations](bug-nmos-missed-activations.md) | Two NMOS activations that were missed refused each other. |
-| [nmos-read-error](bug-nmos-read-error.md) | Two seconds of read errors lost the NMOS connections. |
-| [nmos-takes-an-srt-address](bug-nmos-takes-an-srt-address.md) | NMOS connected an input to an SRT camera's address. |
-| [numbering-again-was-overtaken](bug-numbering-again-was-overtaken.md) | A sender that numbered from 1 again was refused for 65 s. |
-| [old-hub-outranks-the-show](bug-old-hub-outranks-the-show.md) | Snapshots of a hub that had been left outranked the running show. |
-| [old-page-is-unmarked](bug-old-page-is-unmarked.md) | A saved page was read as its old self, with no mark. |
-| [old-passphrase-gets-in](bug-old-passphrase-gets-in.md) | An SRT listener let in its old passphrase, or none. |
-| [older-command-wins](bug-older-command-wins.md) | A sender's older command undid its newer one. |
-| [older-preview-undid-only-own](bug-older-preview-undid-only-own.md) | An older preview undid its sender's newer one. |
-| [one-routers-restart-applies-a-draft](bug-one-routers-restart-applies-a-draft.md) | One routers restart applies a draft. |
-| [outputs-stay-shed](bug-outputs-stay-shed.md) | Outputs stayed shed after their machine had recovered. |
-| [own-bind-is-lost-when-workers-change](bug-own-bind-is-lost-when-workers-change.md) | Own bind is lost when workers change. |
-| [own-recording-folder-is-ignored](bug-own-recording-folder-is-ignored.md) | Own recording folder is ignored. |
-| [own-setting-raises-an-alarm-for-good](bug-own-setting-raises-an-alarm-for-good.md) | Own setting raises an alarm for good. |
-| [page-edits-stop-takes](bug-page-edits-stop-takes.md) | A viewer's page edits held up every take. |
-| [panels-miss-a-cut](bug-panels-miss-a-cut.md) | Panels missed a cut that aired ahead of a cold connect. |
-| [past-productions-log-stays-behind](bug-past-productions-log-stays-behind.md) | A past production's log was lost in a move. |
-| [printed-steps-for-another-show-fail](bug-printed-steps-for-another-show-fail.md) | Printed steps for another show fail. |
-| [protect-shared-by-address](bug-protect-shared-by-address.md) | A panel cut another's protected output. |
-| [read-error-passed-for-damage](bug-read-error-passed-for-damage.md) | One read error set a sound store aside. |
-| [recording-ends-with-another-camera](bug-recording-ends-with-another-camera.md) | A removed recording ended with another camera's pictures. |
-| [refiling-drops-part-of-a-salvo](bug-refiling-drops-part-of-a-salvo.md) | An order under `schedule_ahead` deleted cuts from every log. |
-| [registrys-long-trailer](bug-registrys-long-trailer.md) | One answer from the NMOS registry ended the receiver. |
-| [reload-says-yes-and-applies-nothing](bug-reload-says-yes-and-applies-nothing.md) | Reload says yes and applies nothing. |
-| [removal-drops-a-take](bug-removal-drops-a-take.md) | Removing an output dropped its acknowledged takes. |
-| [reset-brings-a-withdrawn-token-back](bug-reset-brings-a-withdrawn-token-back.md) | Reset brings a withdrawn token back. |
-| [restart-of-a-router-brings-back-an-old-still](bug-restart-of-a-router-brings-back-an-old-still.md) | Restart of a router brings back an old still. |
-| [restart-waives-what-is-on-air](bug-restart-waives-what-is-on-air.md) | `apply --restart` took away the camera on air. |
-| [retry-after-a-removal](bug-retry-after-a-removal.md) | A retry got `unknown` once its camera had been removed. |
-| [router-on-a-new-disk-goes-to-its-old-address](bug-router-on-a-new-disk-goes-to-its-old-address.md) | Router on a new disk goes to its old address. |
-| [salvo-that-cannot-fire](bug-salvo-that-cannot-fire.md) | A salvo passed `check`, and could never be fired. |
-| [second-engineer-cannot-start-another-show](bug-second-engineer-cannot-start-another-show.md) | Second engineer cannot start another show. |
-| [show-file-in-chunks](bug-show-file-in-chunks.md) | A large show file could not be posted in chunks. |
-| [start-behind-a-desk](bug-start-behind-a-desk.md) | A start on rolled-back disks lost acknowledged commands. |
-| [still-named-two-ways-kills-every-router](bug-still-named-two-ways-kills-every-router.md) | Still named two ways kills every router. |
-| [still-names](bug-still-names.md) | A still's name could have a + or a control character. |
-| [tally-late-under-a-rundown](bug-tally-late-under-a-rundown.md) | Under a long rundown, a camera was on air before its lamp was red. |
-| [thin-copies-lose-frames](bug-thin-copies-lose-frames.md) | Thin copies lost frames to slow routers. |
-| [uncounted-refusals](bug-uncounted-refusals.md) | Two refusals at a limit were not counted. |
-| [unfit-sound-stops-a-fallback](bug-unfit-sound-stops-a-fallback.md) | A sound that did not fit its level stopped the picture's fallback. |
-| [unrelated-apply-puts-routers-on-their-old-stores](bug-unrelated-apply-puts-routers-on-their-old-stores.md) | Unrelated apply puts routers on their old stores. |
-| [unsynced-page-is-confirmed](bug-unsynced-page-is-confirmed.md) | A page that was on no disk was confirmed. |
-| [upgrade-refused-for-a-missed-edit](bug-upgrade-refused-for-a-missed-edit.md) | The upgrade was refused on the right file, if a router had missed the last edit. |
-| [upgrade-starts-on-empty-stores](bug-upgrade-starts-on-empty-stores.md) | The upgrade started on one old store and two empty ones. |
-| [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
-| [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
-| [uneven-sound-starts-late](bug-uneven-sound-starts-late.md) | A sound in uneven bursts was silent for its first seconds. |
-| [panel-test-hung](bug-panel-test-hung.md) | A test of panels checked a cut before it aired, and the next one tried for ever. |
-| [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
-| [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
-| [hand-off-garbles-sixteen-channels](bug-hand-off-garbles-sixteen-channels.md) | The hand-off garbled a loud level of 16 channels. |
-| [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
+| [a-borrowed-layer-ends-a-salvo](bug-a-borrowed-layer-ends-a-salvo.md) | A forced file ended a salvo that named nothing which it removed. |
+| [a-forced-file-leaves-an-output-frozen](bug-a-forced-file-leaves-an-output-frozen.md) | A forced file left an output on the camera that it had removed. |
+| [a-former-follower-keeps-a-broken-salvo](bug-a-former-follower-keeps-a-broken-salvo.md) | A former follower airs a salvo that was called off (open). |
 | [a-frame-that-airs-twice](bug-a-frame-that-airs-twice.md) | A cut on the frame of a row that was dated ahead was not logged. |
 | [a-gateway-never-follows](bug-a-gateway-never-follows.md) | A gateway never followed to a file with none of its productions. |
 | [a-handed-on-log-hid-cuts](bug-a-handed-on-log-hid-cuts.md) | A log that counted as handed on hid cuts. |
 | [a-lost-day-passes-for-whole](bug-a-lost-day-passes-for-whole.md) | Two routers that had lost an earlier day vouched for their log. |
+| [a-move-with-a-dead-router](bug-a-move-with-a-dead-router.md) | A move beside a dead router costs frames (open). |
 | [a-new-huge-page-stops-a-thread](bug-a-new-huge-page-stops-a-thread.md) | A new huge page stopped a thread for two frames. |
 | [a-new-production-needs-an-order](bug-a-new-production-needs-an-order.md) | A new production on new routers waited for an order. |
 | [a-partial-log-passes-for-whole](bug-a-partial-log-passes-for-whole.md) | A router answered from part of the log as if it were all. |
+| [a-plain-apply-drops-a-booking](bug-a-plain-apply-drops-a-booking.md) | A plain apply dropped an acknowledged booking. |
 | [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
+| [a-reload-ends-a-child-at-birth](bug-a-reload-ends-a-child-at-birth.md) | A reload ended a node that was just being started. |
+| [a-router-asks-from-any-address](bug-a-router-asks-from-any-address.md) | A router asked its peers from an address that it did not bind. |
+| [a-silent-peers-ticks-stall-a-start](bug-a-silent-peers-ticks-stall-a-start.md) | Three routers waited for ever for ticks that only a past life had committed. |
 | [a-spares-disk-holds-up-a-start](bug-a-spares-disk-holds-up-a-start.md) | A spare with a rehearsal's store kept a production dark. |
 | [a-spares-rehearsal-enters-the-log](bug-a-spares-rehearsal-enters-the-log.md) | A spare's rehearsal entered the real as-run log. |
 | [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [a-trials-desk-puts-the-log-in-doubt](bug-a-trials-desk-puts-the-log-in-doubt.md) | A trial's desk puts a new show's log in doubt (open). |
+| [abandoned-nmos-request](bug-abandoned-nmos-request.md) | A twin that was cut off obeyed a request that its client had given up. |
 | [added-again-on-a-gone-camera](bug-added-again-on-a-gone-camera.md) | A production that was added again froze on a camera that had gone. |
 | [added-again-puts-the-log-in-doubt](bug-added-again-puts-the-log-in-doubt.md) | A production that was added again put its log in doubt. |
 | [air-hid-a-second-fault](bug-air-hid-a-second-fault.md) | An output's air hid a second fault, and overstated a first. |
@@ -309,6 +220,12 @@ The last column names what a later entry has replaced.
 | [all-routers-restart](bug-all-routers-restart.md) | One reload could restart all three routers. |
 | [an-edit-with-the-upgrade](bug-an-edit-with-the-upgrade.md) | An edit that came with the upgrade dropped the schedule. |
 | [an-output-leaves-with-its-bookings](bug-an-output-leaves-with-its-bookings.md) | An output that was renamed off air lost its bookings and lock. |
+| [applied-certificate-path](bug-applied-certificate-path.md) | An applied certificate path ended the desk. |
+| [applied-recording-folder-is-ignored](bug-applied-recording-folder-is-ignored.md) | `apply` could no longer move a recording. |
+| [applied-secrets-path-stops-every-restart](bug-applied-secrets-path-stops-every-restart.md) | Applied secrets path stops every restart. |
+| [away-desk-reads-by-old-names](bug-away-desk-reads-by-old-names.md) | A desk that was cut off read a take by the old names. |
+| [backlog-at-twice-the-pace](bug-backlog-at-twice-the-pace.md) | A sound that caught up at twice its pace went silent. |
+| [backup-does-not-start-at-other-addresses](bug-backup-does-not-start-at-other-addresses.md) | Backup does not start at other addresses. |
 | [booking-outlived-its-cancel](bug-booking-outlived-its-cancel.md) | A booking that was stuck in a desk aired after its cancel. |
 | [both-twins-led-a-rare-cue](bug-both-twins-led-a-rare-cue.md) | Both twins led a rare cue, and it aired twice. |
 | [breakaway-moves-off-air](bug-breakaway-moves-off-air.md) | A breakaway moved to another sound level at a restart. |
@@ -318,9 +235,13 @@ The last column names what a later entry has replaced.
 | [cancel-behind-a-cold-take](bug-cancel-behind-a-cold-take.md) | A cold take made a timely cancel late. |
 | [cancel-behind-a-rundown](bug-cancel-behind-a-rundown.md) | A timely cancel waited behind its operator's rundown. |
 | [cancel-timed-by-another-venue](bug-cancel-timed-by-another-venue.md) | A cancel that came in time was refused, because of another venue. |
+| [catalogue-moves-to-a-hub-that-is-off](bug-catalogue-moves-to-a-hub-that-is-off.md) | The catalogue moved back to a hub that was off. |
 | [check-misses-clashes](bug-check-misses-clashes.md) | `check` passed shows that cannot run. |
+| [cleared-preview-airs](bug-cleared-preview-airs.md) | A clear left a preview, and a take aired it. |
 | [coarse-stamps-at-twin-gateways](bug-coarse-stamps-at-twin-gateways.md) | Coarse timestamps stuttered at twin gateways. |
 | [commands-out-of-order](bug-commands-out-of-order.md) | Commands on one connection ran out of order. |
+| [container-ends-before-its-lamps-are-out](bug-container-ends-before-its-lamps-are-out.md) | A gateway's crash in a container left its lamps lit. |
+| [continued-volume-passed-over](bug-continued-volume-passed-over.md) | A short log passed for whole after a restart. |
 | [copies-draw-away-a-listed-address](bug-copies-draw-away-a-listed-address.md) | Copies of packets drew paths away from a listed address. |
 | [copying-ends-too-soon](bug-copying-ends-too-soon.md) | `as_run_copying` was 0 on a disk that lacked the log. |
 | [crash-mark-outlives-a-rename](bug-crash-mark-outlives-a-rename.md) | An old crash brings back an old show file after a rename (open). |
@@ -337,11 +258,17 @@ The last column names what a later entry has replaced.
 | [cues-lost-at-twin-gateways](bug-cues-lost-at-twin-gateways.md) | The second twin dropped every cue. |
 | [cues-off-the-pictures-clock](bug-cues-off-the-pictures-clock.md) | Twin gateways lost or doubled a cue that was not on its picture's clock. |
 | [cure-for-schedule-ahead](bug-cure-for-schedule-ahead.md) | The cure for `schedule_ahead` lost bookings and the log. |
+| [damaged-answer](bug-damaged-answer.md) | A retry could get an answer that memory had damaged. |
 | [data-and-field-bits](bug-data-and-field-bits.md) | Data went by its field bits, whatever the picture was. |
 | [data-frame-closed-too-soon](bug-data-frame-closed-too-soon.md) | A frame of data was closed before its last packet. |
+| [data-legs-after-a-new-twin](bug-data-legs-after-a-new-twin.md) | Cues fired twice after a twin receiver was added on air. |
+| [data-offset-ignored](bug-data-offset-ignored.md) | The `offset_ms` of a camera's data had no effect. |
 | [data-that-fits-is-dropped](bug-data-that-fits-is-dropped.md) | Data within the limit was dropped whole. |
 | [dead-hub-runs-a-second-schedule](bug-dead-hub-runs-a-second-schedule.md) | A hub that came back from a power cut ran a production that had moved. |
+| [dead-venue-sheds-other-outputs](bug-dead-venue-sheds-other-outputs.md) | A venue that was cut off took other venues' outputs off air. |
+| [deleted-pages-come-back](bug-deleted-pages-come-back.md) | Deleted pages came back with a router that had been away. |
 | [desk-prolongs-a-power-cut](bug-desk-prolongs-a-power-cut.md) | A late desk made a power cut last longer, and a late receiver hid its name. |
+| [desk-serves-plain-http](bug-desk-serves-plain-http.md) | A desk took tokens by plain HTTP on every address. |
 | [destinations-that-differ](bug-destinations-that-differ.md) | Destinations that were not sent, sent other packets, or were off and shown on air. |
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
 | [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
@@ -350,22 +277,40 @@ The last column names what a later entry has replaced.
 | [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
 | [earlier-file-wakes-old-stores](bug-earlier-file-wakes-old-stores.md) | An earlier show file woke its old stores. |
 | [early-frames-froze-twins](bug-early-frames-froze-twins.md) | Twin gateways froze a camera whose frames were numbered early. |
+| [edited-addresses-are-dropped-for-good](bug-edited-addresses-are-dropped-for-good.md) | Edited addresses are dropped for good. |
 | [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
 | [export-to-a-full-disk](bug-export-to-a-full-disk.md) | An export to a full disk ended with status 0. |
 | [fallback-without-a-receiver](bug-fallback-without-a-receiver.md) | An output fell back because its receiver was away. |
 | [fallbacks-that-chose-wrongly](bug-fallbacks-that-chose-wrongly.md) | Fallbacks that chose wrongly. |
+| [false-change-of-rate](bug-false-change-of-rate.md) | Loss on one of two legs silenced a sound. |
 | [fast-router-stops-twins](bug-fast-router-stops-twins.md) | One router's fast clock stopped both twin gateways. |
+| [fetches-from-a-late-gateway](bug-fetches-from-a-late-gateway.md) | Routers kept fetching frames that a late gateway had not sent. |
 | [first-clock-to-boot-sets-the-time](bug-first-clock-to-boot-sets-the-time.md) | The first router to boot gave the show its wrong time. |
 | [first-router-to-drop-a-production](bug-first-router-to-drop-a-production.md) | The first router to drop a production vouched for all time. |
 | [flood-closes-an-operators-connection](bug-flood-closes-an-operators-connection.md) | A flood of connections pushed out an operator's. |
 | [floods-of-commands](bug-floods-of-commands.md) | One operator, within every limit, took every production off air. |
 | [followed-mix-removed-on-air](bug-followed-mix-removed-on-air.md) | A reload removed a mix that was on air. |
+| [followed-sound-is-no-use](bug-followed-sound-is-no-use.md) | A file took away a sound that a level followed. |
+| [follower-kept-old-leaders-bookings](bug-follower-kept-old-leaders-bookings.md) | A follower with a new leader aired the old one's bookings. |
+| [follower-left-behind](bug-follower-left-behind.md) | A follower stayed on the wrong camera. |
+| [forced-away-booking-comes-back](bug-forced-away-booking-comes-back.md) | A booking that a forced file had ended came back. |
+| [forced-move-back-revives-a-booking](bug-forced-move-back-revives-a-booking.md) | A cancelled booking aired after a forced move back. |
+| [forced-move-hides-its-loss](bug-forced-move-hides-its-loss.md) | A forced move lost more than its dry run said. |
+| [forced-off-hub-acknowledges](bug-forced-off-hub-acknowledges.md) | A hub that had been forced off went on acknowledging. |
+| [free-camera-and-its-early-leg](bug-free-camera-and-its-early-leg.md) | A free camera repeated two frames when its early leg failed. |
 | [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
+| [fuzzer-forbids-what-any-node-may-send](bug-fuzzer-forbids-what-any-node-may-send.md) | The fuzzer of control packets forbade three topics that any node may send. |
+| [gateway-table-loses-connections](bug-gateway-table-loses-connections.md) | A gateway's table lost the venue's NMOS connections. |
+| [go-of-another-matrix](bug-go-of-another-matrix.md) | A go cut without its crosspoint of another matrix. |
+| [green-lamp-on-anothers-preview](bug-green-lamp-on-anothers-preview.md) | The green lamp showed one camera, and the take aired another. |
+| [group-readable-tokens](bug-group-readable-tokens.md) | A store that its group could read lost its tokens and withdrawals. |
 | [grown-route-leaves-two-routers](bug-grown-route-leaves-two-routers.md) | A route that grew for good left a production on two routers. |
-| [hand-off](bug-hand-off.md) | Six faults of the SRT hand-off. |
+| [hand-off-channels-and-rgb](bug-hand-off-channels-and-rgb.md) | The hand-off's larger sounds could not be joined, and its RGB was pale. |
 | [hand-off-dark-when-its-twin-dies](bug-hand-off-dark-when-its-twin-dies.md) | The hand-off waited ten seconds for a dead twin's leg. |
 | [hand-off-drops-its-first-caller](bug-hand-off-drops-its-first-caller.md) | A waiting hand-off dropped its first caller after an outage. |
+| [hand-off-garbles-sixteen-channels](bug-hand-off-garbles-sixteen-channels.md) | The hand-off garbled a loud level of 16 channels. |
 | [hand-off-misjudges-a-quiet-ffmpeg](bug-hand-off-misjudges-a-quiet-ffmpeg.md) | The hand-off hung up when its ffmpeg stalled, and waited for a twin that died as it started. |
+| [hand-off](bug-hand-off.md) | Six faults of the SRT hand-off. |
 | [held-on-a-copy-that-cannot-work](bug-held-on-a-copy-that-cannot-work.md) | A crashed node was held on a copy that could not work. |
 | [held-up-by-another-layer](bug-held-up-by-another-layer.md) | A held-up command gave way to one that it would not have undone. |
 | [held-up-by-the-wrong-press](bug-held-up-by-the-wrong-press.md) | A held-up command was compared with the wrong press. |
@@ -375,46 +320,76 @@ The last column names what a later entry has replaced.
 | [holder-awaited-wrongly](bug-holder-awaited-wrongly.md) | A gateway waited for the wrong encoder. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
 | [hung-disk-raises-no-alarm](bug-hung-disk-raises-no-alarm.md) | A disk that hung raised no alarm. |
+| [hung-recorder-holds-its-receiver](bug-hung-recorder-holds-its-receiver.md) | A hung recording disk took a receiver's outputs off air. |
+| [hung-recorder-holds-new-sidecars](bug-hung-recorder-holds-new-sidecars.md) | A recording that was moved off a hung disk never began. |
 | [idle-hung-disk-raises-no-alarm](bug-idle-hung-disk-raises-no-alarm.md) | A hung disk raised no alarm while nobody cut. |
 | [incidents-after-a-new-time](bug-incidents-after-a-new-time.md) | Incidents were false after the show's time was corrected. |
 | [incidents-that-mislead](bug-incidents-that-mislead.md) | Five ways in which the list of incidents misled. |
+| [jitter-amid-cuts](bug-jitter-amid-cuts.md) | A burst of jitter amid cold cuts cost frames. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
+| [join-takes-a-file-that-its-key-did-not-sign](bug-join-takes-a-file-that-its-key-did-not-sign.md) | Join takes a file that its key did not sign. |
 | [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
+| [lamp-between-two-desks](bug-lamp-between-two-desks.md) | A lamp blinked between two desks of different productions. |
 | [large-save-on-a-full-disk](bug-large-save-on-a-full-disk.md) | A full disk failed any save of over 1 MiB. |
 | [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md) | The last cuts before a stop were only in memory. |
 | [last-good-file-cannot-start](bug-last-good-file-cannot-start.md) | The last good file could not start a node. |
 | [last-row-after-a-move](bug-last-row-after-a-move.md) | After a move, the log's last row named a camera that was not on air. |
+| [last-shows-bundle-opens-the-next](bug-last-shows-bundle-opens-the-next.md) | Last shows bundle opens the next. |
+| [late-leg-is-not-waited-for-after-its-own-loss](bug-late-leg-is-not-waited-for-after-its-own-loss.md) | A late leg was not waited for just after a loss of its own. |
 | [late-leg-mends-no-cue](bug-late-leg-mends-no-cue.md) | A second leg that was over a period behind mended no cue. |
 | [late-save-of-a-page](bug-late-save-of-a-page.md) | A late save replaced a newer one. |
 | [late-slip](bug-late-slip.md) | A free camera drifted more than a period from its frames. |
+| [late-twin-spoils-a-recording](bug-late-twin-spoils-a-recording.md) | A late twin spoiled recordings and hand-offs. |
 | [legs-after-an-encoder-restart](bug-legs-after-an-encoder-restart.md) | After an encoder's restart the second leg mended nothing. |
 | [linked-folder-loses-its-stores](bug-linked-folder-loses-its-stores.md) | A link to the show's folder was pointed elsewhere, and the schedule went in silence. |
 | [linked-show-file-loses-its-stores](bug-linked-show-file-loses-its-stores.md) | A linked or renamed show file lost the guard on its stores. |
 | [log-after-a-wind-back](bug-log-after-a-wind-back.md) | The log lost cuts after a wind-back. |
+| [log-misses-moved-channels](bug-log-misses-moved-channels.md) | The log missed `channels` that moved to another level. |
+| [log-names-a-silent-sound](bug-log-names-a-silent-sound.md) | The log named a sound that aired as silence. |
+| [log-of-a-production-added-again](bug-log-of-a-production-added-again.md) | A move left behind the log of a production that was added again. |
 | [log-on-a-hung-disk](bug-log-on-a-hung-disk.md) | A log on a hung disk stopped pictures and reloads. |
 | [log-without-a-reader](bug-log-without-a-reader.md) | A log that had lost its reader ended the show. |
 | [long-messages-on-lossy-links](bug-long-messages-on-lossy-links.md) | A long message needed every fragment at the first try. |
+| [long-patience](bug-long-patience.md) | A patience of over 30 s was not kept. |
+| [long-trailer](bug-long-trailer.md) | A long trailer ended any node. |
+| [lost-disks-end-a-doubt](bug-lost-disks-end-a-doubt.md) | After an order, the log passed for whole once the old routers were empty, restored or removed. |
 | [mends-of-held-up-commands](bug-mends-of-held-up-commands.md) | The mends for held-up commands had holes, and made new bugs. |
+| [move-after-the-upgrade](bug-move-after-the-upgrade.md) | A move just after the upgrade threw a schedule away. |
+| [move-blames-a-dead-router](bug-move-blames-a-dead-router.md) | A plain move raised an alarm about a dead router. |
+| [move-ends-before-its-log](bug-move-ends-before-its-log.md) | A move ended before its log was copied. |
 | [move-in-a-power-cut](bug-move-in-a-power-cut.md) | A move that was on disk at a power cut dropped cuts, bookings and locks. |
+| [moved-name-drops-a-connection](bug-moved-name-drops-a-connection.md) | A host name's new address dropped an NMOS connection. |
 | [moving-back-wakes-a-schedule](bug-moving-back-wakes-a-schedule.md) | A production that moved back woke its old schedule. |
 | [names-swapped-under-a-command](bug-names-swapped-under-a-command.md) | A command that crossed a swap of names cut the other camera. |
+| [narrow-token-learns-names](bug-narrow-token-learns-names.md) | A narrow token could tell which hidden names exist. |
 | [needless-doubts-of-the-log](bug-needless-doubts-of-the-log.md) | Exports were refused for cuts that could not be missing. |
 | [needless-orders](bug-needless-orders.md) | A late unlock, or an old backup, makes a start wait for an order. It is open. |
 | [new-desks-and-new-routers](bug-new-desks-and-new-routers.md) | New routers and new desks passed a moved production's log for whole. |
 | [new-disk-rewrites-an-old-cut](bug-new-disk-rewrites-an-old-cut.md) | A new disk rewrote an old cut with today's sound. |
 | [new-folder-lost-with-the-power](bug-new-folder-lost-with-the-power.md) | A new store's folder could be lost with the power. |
 | [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
+| [new-rate-repeats-cuts](bug-new-rate-repeats-cuts.md) | A lower rate with a longer delay made cuts again. |
 | [new-routers-vouch-for-a-log](bug-new-routers-vouch-for-a-log.md) | New routers vouched for a log that they never had. |
+| [new-ssrc-silences-a-free-sound](bug-new-ssrc-silences-a-free-sound.md) | A new SSRC silenced a free sound for half a second. |
+| [new-stores-path-empties-every-router](bug-new-stores-path-empties-every-router.md) | New stores path empties every router. |
+| [next-shows-log-is-never-whole](bug-next-shows-log-is-never-whole.md) | Next shows log is never whole. |
 | [night-told-as-a-power-cut](bug-night-told-as-a-power-cut.md) | A night with the show off was told as a power cut. |
 | [nmos-accepted-and-dark](bug-nmos-accepted-and-dark.md) | NMOS accepted connections that could not work. |
+| [nmos-activation-on-a-full-disk](bug-nmos-activation-on-a-full-disk.md) | An NMOS activation that a full disk dropped was made at a restart. |
 | [nmos-booking-costs-a-connection](bug-nmos-booking-costs-a-connection.md) | A scheduled activation that was cancelled or refused cost twins a connection. |
 | [nmos-connections-lost-at-a-reload](bug-nmos-connections-lost-at-a-reload.md) | A reload lost NMOS connections that it should have kept. |
 | [nmos-damaged-entry](bug-nmos-damaged-entry.md) | A damaged byte lost its own entry's connection. |
+| [nmos-half-rate](bug-nmos-half-rate.md) | NMOS refused a half-rate camera's own SDP file. |
+| [nmos-missed-activations](bug-nmos-missed-activations.md) | Two NMOS activations that were missed refused each other. |
+| [nmos-read-error](bug-nmos-read-error.md) | Two seconds of read errors lost the NMOS connections. |
 | [nmos-record](bug-nmos-record.md) | Scheduled activations were not saved, and one bad byte lost every connection. |
 | [nmos-registry-restart](bug-nmos-registry-restart.md) | A connection just after a registry's restart kept a node's devices out of it. |
+| [nmos-takes-an-srt-address](bug-nmos-takes-an-srt-address.md) | NMOS connected an input to an SRT camera's address. |
 | [nmos-twins-undo-each-other](bug-nmos-twins-undo-each-other.md) | Twin receivers undid each other's NMOS connections, or parted for good. |
 | [nmos-two-receivers-one-address](bug-nmos-two-receivers-one-address.md) | NMOS could give two receivers one address. |
+| [no-withdrawal-at-some-desks](bug-no-withdrawal-at-some-desks.md) | No token could be listed or withdrawn at some desks. |
 | [nodes-judge-a-removal-apart](bug-nodes-judge-a-removal-apart.md) | Nodes gave different verdicts on a file that drops a camera. |
+| [numbering-again-was-overtaken](bug-numbering-again-was-overtaken.md) | A sender that numbered from 1 again was refused for 65 s. |
 | [numbers-from-a-fast-host](bug-numbers-from-a-fast-host.md) | A fast host clock made a desk's later commands look old. |
 | [numbers-from-a-guessed-time](bug-numbers-from-a-guessed-time.md) | A desk kept the numbers of a wrong clock that had booted first. |
 | [odd-router-spoils-leases](bug-odd-router-spoils-leases.md) | One router's leases froze outputs that the other two were sending. |
@@ -422,25 +397,44 @@ The last column names what a later entry has replaced.
 | [off-air-after-a-partition](bug-off-air-after-a-partition.md) | An output read OFF AIR just after a partition. |
 | [off-air-over-one-route](bug-off-air-over-one-route.md) | An output read as wholly off air if one destination had no route at a start. |
 | [old-file-stands-in-for-an-order](bug-old-file-stands-in-for-an-order.md) | One router on the old file let new layers drop a booking. |
+| [old-hub-outranks-the-show](bug-old-hub-outranks-the-show.md) | Snapshots of a hub that had been left outranked the running show. |
+| [old-page-is-unmarked](bug-old-page-is-unmarked.md) | A saved page was read as its old self, with no mark. |
+| [old-passphrase-gets-in](bug-old-passphrase-gets-in.md) | An SRT listener let in its old passphrase, or none. |
+| [older-command-wins](bug-older-command-wins.md) | A sender's older command undid its newer one. |
 | [older-copy-of-a-store](bug-older-copy-of-a-store.md) | An older copy of a store took its place in silence. |
+| [older-preview-undid-only-own](bug-older-preview-undid-only-own.md) | An older preview undid its sender's newer one. |
 | [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
 | [one-destination-off](bug-one-destination-off.md) | An output read as on air with one of its destinations off. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
+| [one-number-in-two-productions](bug-one-number-in-two-productions.md) | Two commands under one number are both obeyed, in two productions. |
 | [one-old-disk](bug-one-old-disk.md) | One old disk wiped out a show, or put two routers off air. |
+| [one-order-began-two-eras](bug-one-order-began-two-eras.md) | One order began two eras, and the log stayed in doubt. |
+| [one-routers-restart-applies-a-draft](bug-one-routers-restart-applies-a-draft.md) | One routers restart applies a draft. |
 | [one-silent-level](bug-one-silent-level.md) | One silent sound level of several shows only on its meter (open). |
 | [one-slow-path-refuses-takes](bug-one-slow-path-refuses-takes.md) | One slow path of two had every take refused. |
+| [one-snapshot-loses-a-new-desks-takes](bug-one-snapshot-loses-a-new-desks-takes.md) | A start on two did not ask a desk that had been added since its disks. |
+| [open-bugs](open-bugs.md) | Each known issue, and the test that shows it. |
 | [order-after-a-desks-stall](bug-order-after-a-desks-stall.md) | After a desk's stall, a sender's older command landed on its newer one. |
+| [order-on-clocks-behind-muddles-the-log](bug-order-on-clocks-behind-muddles-the-log.md) | An order on clocks that were behind muddled the log. |
 | [order-to-start](bug-order-to-start.md) | An order to start could be lost, and was dated before it was given. |
 | [other-stores-at-the-upgrade](bug-other-stores-at-the-upgrade.md) | A new `stores` at the upgrade started every production afresh. |
+| [output-by-the-wrong-network](bug-output-by-the-wrong-network.md) | A multicast output left by the wrong network, and read as live. |
 | [output-outlives-its-removal](bug-output-outlives-its-removal.md) | An output outlived its removal while a router was down. |
 | [output-that-came-back](bug-output-that-came-back.md) | An output that came back had no bookings in the log, or stayed dark. |
+| [outputs-stay-shed](bug-outputs-stay-shed.md) | Outputs stayed shed after their machine had recovered. |
+| [own-bind-is-lost-when-workers-change](bug-own-bind-is-lost-when-workers-change.md) | Own bind is lost when workers change. |
+| [own-recording-folder-is-ignored](bug-own-recording-folder-is-ignored.md) | Own recording folder is ignored. |
+| [own-setting-raises-an-alarm-for-good](bug-own-setting-raises-an-alarm-for-good.md) | Own setting raises an alarm for good. |
 | [page-answers-grew](bug-page-answers-grew.md) | Answers about pages gained fields that nobody had asked for. |
+| [page-edits-stop-takes](bug-page-edits-stop-takes.md) | A viewer's page edits held up every take. |
 | [pages-vanish-with-file-modes](bug-pages-vanish-with-file-modes.md) | Pages vanished from a store whose file modes had changed. |
+| [panel-test-hung](bug-panel-test-hung.md) | A test of panels checked a cut before it aired, and the next one tried for ever. |
+| [panels-miss-a-cut](bug-panels-miss-a-cut.md) | Panels missed a cut that aired ahead of a cold connect. |
 | [panels-told-wrong](bug-panels-told-wrong.md) | Panels were told too little, or something wrong. |
+| [past-productions-log-stays-behind](bug-past-productions-log-stays-behind.md) | A past production's log was lost in a move. |
 | [paused-node-keeps-a-refusal](bug-paused-node-keeps-a-refusal.md) | A node that was paused over two reloads keeps a false `show_refused` (open). |
 | [picture-waits-for-an-sdp-file](bug-picture-waits-for-an-sdp-file.md) | Outputs stopped while the disk of their SDP files hung. |
-| [output-by-the-wrong-network](bug-output-by-the-wrong-network.md) | A multicast output left by the wrong network, and read as live. |
 | [playout-stamps-in-a-glide](bug-playout-stamps-in-a-glide.md) | Sound with stamps of playout was broken while a delay glided. |
 | [power-cut-joined-to-others](bug-power-cut-joined-to-others.md) | A power cut was joined to a twin that stayed down, or to the next power cut. |
 | [power-cut-told-as-half](bug-power-cut-told-as-half.md) | A power cut's cost was half of the loss, or nothing. |
@@ -448,36 +442,65 @@ The last column names what a later entry has replaced.
 | [power-cut-undoes-an-orderly-stop](bug-power-cut-undoes-an-orderly-stop.md) | A power cut just after an orderly stop made it a crash. |
 | [preview-stuck-after-a-wind-back](bug-preview-stuck-after-a-wind-back.md) | A preview was stuck after a wind-back. |
 | [preview-take-at-a-long-delay](bug-preview-take-at-a-long-delay.md) | With a delay over a second, a take of a fresh preview was refused. |
+| [printed-steps-for-another-show-fail](bug-printed-steps-for-another-show-fail.md) | Printed steps for another show fail. |
+| [protect-shared-by-address](bug-protect-shared-by-address.md) | A panel cut another's protected output. |
+| [read-error-passed-for-damage](bug-read-error-passed-for-damage.md) | One read error set a sound store aside. |
+| [read-only-receiver-writes-no-sdp](bug-read-only-receiver-writes-no-sdp.md) | A receiver in a read-only folder wrote no SDP files. |
 | [receiver-and-another-time](bug-receiver-and-another-time.md) | Two ways in which another time upset a receiver's budget. |
+| [recording-ends-with-another-camera](bug-recording-ends-with-another-camera.md) | A removed recording ended with another camera's pictures. |
+| [refiling-drops-part-of-a-salvo](bug-refiling-drops-part-of-a-salvo.md) | An order under `schedule_ahead` deleted cuts from every log. |
+| [refreshed-copy-passes-for-an-edit](bug-refreshed-copy-passes-for-an-edit.md) | A copy that was only refreshed passed for an edit. |
+| [registrys-long-trailer](bug-registrys-long-trailer.md) | One answer from the NMOS registry ended the receiver. |
 | [rehearsal-test-fails-now-and-then](bug-rehearsal-test-fails-now-and-then.md) | The rehearsal's test failed now and then. |
 | [reload-drops-an-outputs-bookings](bug-reload-drops-an-outputs-bookings.md) | A reload removed an output with its bookings and lock. |
 | [reload-on-a-bad-disk](bug-reload-on-a-bad-disk.md) | A power cut undid a reload on a full disk, and a hung disk held one up. |
+| [reload-says-yes-and-applies-nothing](bug-reload-says-yes-and-applies-nothing.md) | Reload says yes and applies nothing. |
 | [reload-spoils-a-booking](bug-reload-spoils-a-booking.md) | An allowed reload spoiled a booking, a breakaway or a twin. |
+| [removal-drops-a-take](bug-removal-drops-a-take.md) | Removing an output dropped its acknowledged takes. |
+| [removed-hub-acknowledges-at-a-boot](bug-removed-hub-acknowledges-at-a-boot.md) | A removed hub acknowledged takes at each boot. |
+| [removed-node-returns-at-a-boot](bug-removed-node-returns-at-a-boot.md) | A removed receiver sent again after a reboot. |
 | [rename-drops-locks](bug-rename-drops-locks.md) | A renamed production lost its locks with no order. |
 | [renamed-gateway-starts-as-another](bug-renamed-gateway-starts-as-another.md) | A renamed gateway came back as another venue. |
 | [renamed-venues-receiver](bug-renamed-venues-receiver.md) | A renamed venue's receiver could not come back. |
 | [reports-lost-with-their-node](bug-reports-lost-with-their-node.md) | Incidents were lost with a node that was cut off, or with the keepers' role. |
+| [reset-brings-a-withdrawn-token-back](bug-reset-brings-a-withdrawn-token-back.md) | Reset brings a withdrawn token back. |
+| [reset-with-fewer-routers](bug-reset-with-fewer-routers.md) | `reset` failed if the next show had fewer routers. |
+| [restart-after-a-lost-hub](bug-restart-after-a-lost-hub.md) | With a hub lost, a second router's restart needs an order. |
+| [restart-of-a-router-brings-back-an-old-still](bug-restart-of-a-router-brings-back-an-old-still.md) | Restart of a router brings back an old still. |
+| [restart-waives-what-is-on-air](bug-restart-waives-what-is-on-air.md) | `apply --restart` took away the camera on air. |
+| [restart-with-new-stores](bug-restart-with-new-stores.md) | `apply --restart` with new `stores` still emptied every router. |
+| [restarted-desk-forgets-its-files](bug-restarted-desk-forgets-its-files.md) | A restarted desk could not read a retry by the file of its first try. |
+| [restored-stores-report-a-stop](bug-restored-stores-report-a-stop.md) | Restored stores reported a stop that never was. |
 | [retired-secret-returns](bug-retired-secret-returns.md) | A retired secret came back. |
 | [retries-answered-wrongly](bug-retries-answered-wrongly.md) | Retries and reused numbers got the wrong answer. |
+| [retry-after-a-removal](bug-retry-after-a-removal.md) | A retry got `unknown` once its camera had been removed. |
 | [retry-at-a-restarted-desk](bug-retry-at-a-restarted-desk.md) | A retry of a take that had aired got 400 from a restarted desk. |
+| [retry-by-milliseconds-after-a-new-rate](bug-retry-by-milliseconds-after-a-new-rate.md) | A retry that was dated by `pressed_ms` was `unknown` after a new rate. |
 | [retry-on-a-new-socket](bug-retry-on-a-new-socket.md) | A retry on a new socket undid a newer lock. |
 | [returning-hub-holds-up-a-start](bug-returning-hub-holds-up-a-start.md) | A hub that ran its old schedule for seconds makes the next cold start wait for an order (open). |
 | [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
+| [returning-routers-stop](bug-returning-routers-stop.md) | Routers that a file added again stopped at every start. |
+| [router-on-a-new-disk-goes-to-its-old-address](bug-router-on-a-new-disk-goes-to-its-old-address.md) | Router on a new disk goes to its old address. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
+| [router-that-never-ran](bug-router-that-never-ran.md) | A router that never ran could not be taken out. |
+| [router-under-a-desks-name](bug-router-under-a-desks-name.md) | A router that took a removed desk's name got no bundle. |
 | [rtp-in-loses-too-much](bug-rtp-in-loses-too-much.md) | Four ways in which a gateway lost what it had. |
 | [rundown-held-up-a-take](bug-rundown-held-up-a-take.md) | A rundown held up its operator's live take of another output. |
+| [salvo-that-cannot-fire](bug-salvo-that-cannot-fire.md) | A salvo passed `check`, and could never be fired. |
 | [saved-pages-lost](bug-saved-pages-lost.md) | Saved pages were lost. |
 | [schedules-vanish-and-return](bug-schedules-vanish-and-return.md) | A schedule vanished with no word, or an old one came back. |
 | [searched-tiles-moved](bug-searched-tiles-moved.md) | The tiles of a search moved unguarded. |
 | [searches-miss-cuts](bug-searches-miss-cuts.md) | Searches of the log that missed cuts. |
+| [second-engineer-cannot-start-another-show](bug-second-engineer-cannot-start-another-show.md) | Second engineer cannot start another show. |
 | [second-leg-alone-is-deaf](bug-second-leg-alone-is-deaf.md) | Switching off a first leg by NMOS took a camera off air. |
 | [second-move-in-a-day](bug-second-move-in-a-day.md) | A production's second move in a day left cuts out in silence. |
+| [second-reload-of-up](bug-second-reload-of-up.md) | A second reload of `up` was never answered. |
 | [second-timestamp-in-a-frame](bug-second-timestamp-in-a-frame.md) | Data was lost if its frame already had some. |
-| [lost-disks-end-a-doubt](bug-lost-disks-end-a-doubt.md) | After an order, the log passed for whole once the old routers were empty, restored or removed. |
-| [a-silent-peers-ticks-stall-a-start](bug-a-silent-peers-ticks-stall-a-start.md) | Three routers waited for ever for ticks that only a past life had committed. |
 | [secrets-folder-moves](bug-secrets-folder-moves.md) | Withdrawals did nothing after the secrets folder moved. |
 | [sender-off-shown-on-air](bug-sender-off-shown-on-air.md) | An output whose sender was switched off showed as on air. |
 | [shared-green-lamps-stay-dark](bug-shared-green-lamps-stay-dark.md) | Green lamps that two desks share stay dark while a production is down. |
+| [show-file-in-chunks](bug-show-file-in-chunks.md) | A large show file could not be posted in chunks. |
+| [shuffle-test-lost-its-place](bug-shuffle-test-lost-its-place.md) | The test of shuffles lost its place after one missing frame. |
 | [silent-camera-raises-no-alarm](bug-silent-camera-raises-no-alarm.md) | A cut to a camera with no sound raised no alarm. |
 | [slate-waits-for-the-others](bug-slate-waits-for-the-others.md) | The slate on air waited for all the others. |
 | [slates-delay-a-start](bug-slates-delay-a-start.md) | Slates that were not on air kept a restart dark. |
@@ -487,26 +510,36 @@ The last column names what a later entry has replaced.
 | [slot-read-before-the-log](bug-slot-read-before-the-log.md) | A router read a slot from before its log. |
 | [slots-of-a-returning-router](bug-slots-of-a-returning-router.md) | Nobody gave up the slots of a router that had just returned. |
 | [slow-router-at-a-wide-port](bug-slow-router-at-a-wide-port.md) | A slow router cost a rare frame at a port for ten copies. |
+| [slow-router-three-causes](bug-slow-router-three-causes.md) | A slow router cost a frame or two, in three ways. |
 | [slower-rate-split-a-salvo](bug-slower-rate-split-a-salvo.md) | A slower frame rate split a booked salvo. |
 | [small-jump-at-twin-gateways](bug-small-jump-at-twin-gateways.md) | A small jump in the timestamps leaves a camera off its instants for 3 s at twin gateways. Its mend was undone. |
 | [sound-flaps-in-a-reload](bug-sound-flaps-in-a-reload.md) | A level flips between two sounds during a reload (open). |
 | [spares-speak-for-a-refused-file](bug-spares-speak-for-a-refused-file.md) | Once spares ran a refused file, one crash took a production dark. |
+| [start-behind-a-desk](bug-start-behind-a-desk.md) | A start on rolled-back disks lost acknowledged commands. |
 | [start-behind-a-queue](bug-start-behind-a-queue.md) | A node that started behind a queue locked on a wrong time. |
 | [step-2-after-step-3](bug-step-2-after-step-3.md) | A reload took the bundle of step 2 after step 3. |
+| [still-named-two-ways-kills-every-router](bug-still-named-two-ways-kills-every-router.md) | Still named two ways kills every router. |
+| [still-names](bug-still-names.md) | A still's name could have a + or a control character. |
 | [stray-encoder-airs](bug-stray-encoder-airs.md) | A stray encoder aired as the camera. |
 | [sudo-takes-the-bundles](bug-sudo-takes-the-bundles.md) | Bundles that root wrote could not be read by their nodes. |
+| [switched-off-stream-keeps-its-address](bug-switched-off-stream-keeps-its-address.md) | A switched-off stream keeps its show file's address from other receivers. |
 | [take-crosses-a-removal](bug-take-crosses-a-removal.md) | A take crossed the reload that removed its camera (partly open). |
 | [takes-at-a-slow-rate](bug-takes-at-a-slow-rate.md) | At 1 and 2 frames a second, dated takes were refused as too late. |
 | [tally-in-doubt](bug-tally-in-doubt.md) | Tally was wrong while a production was not heard. |
+| [tally-late-under-a-rundown](bug-tally-late-under-a-rundown.md) | Under a long rundown, a camera was on air before its lamp was red. |
+| [tap-on-a-replaced-button](bug-tap-on-a-replaced-button.md) | A test of the console tapped a button that had just been replaced. |
 | [tests-that-were-eased](bug-tests-that-were-eased.md) | Tests that were eased after they failed. |
 | [the-manual-disagreed-with-itself](bug-the-manual-disagreed-with-itself.md) | The manual disagreed with itself. |
+| [thin-copies-lose-frames](bug-thin-copies-lose-frames.md) | Thin copies lost frames to slow routers. |
 | [thin-parity](bug-thin-parity.md) | Parity that was too thin for long runs of loss. |
 | [third-router-logs-its-own-sound](bug-third-router-logs-its-own-sound.md) | The third router logged a sound that never aired. |
+| [three-reports-that-are-no-bugs](three-reports-that-are-no-bugs.md) | Three reports that no change would mend. |
 | [token-keeps-an-edited-right](bug-token-keeps-an-edited-right.md) | A token kept a right that was edited out. |
 | [tokens-lost-with-the-secret](bug-tokens-lost-with-the-secret.md) | Tokens were lost when the secrets were replaced off air. |
 | [tokens-that-should-not-work](bug-tokens-that-should-not-work.md) | Tokens that worked when they should not. |
 | [twin-cadence-added-up-its-rounding](bug-twin-cadence-added-up-its-rounding.md) | Twin gateways aired cues twice, and pictures at wrong instants. |
 | [twin-receivers-ranked-wrongly](bug-twin-receivers-ranked-wrongly.md) | A silent twin receiver outranked one with picture and sound. |
+| [twin-revives-an-ended-connection](bug-twin-revives-an-ended-connection.md) | A returning twin brought back a connection that a file had ended. |
 | [twins-dropped-cues-after-a-jump](bug-twins-dropped-cues-after-a-jump.md) | Twin gateways dropped every cue for 3 s after a jump in the timestamps. |
 | [twins-number-destinations-apart](bug-twins-number-destinations-apart.md) | A replaced twin names its SDP files and NMOS senders otherwise (open). |
 | [two-bad-disks](bug-two-bad-disks.md) | Two disks that were damaged or rolled back started with no word. |
@@ -516,13 +549,21 @@ The last column names what a later entry has replaced.
 | [two-power-cuts-cost-twice](bug-two-power-cuts-cost-twice.md) | Two power cuts 3 s apart were told with overlapping times. |
 | [two-sound-logs-were-refused](bug-two-sound-logs-were-refused.md) | Exports were refused though two sound routers had every cut. |
 | [two-tabs-edit-one-page](bug-two-tabs-edit-one-page.md) | Two tabs that edited one page lost an edit. |
+| [uncounted-refusals](bug-uncounted-refusals.md) | Two refusals at a limit were not counted. |
+| [uneven-sound-starts-late](bug-uneven-sound-starts-late.md) | A sound in uneven bursts was silent for its first seconds. |
+| [unfit-sound-stops-a-fallback](bug-unfit-sound-stops-a-fallback.md) | A sound that did not fit its level stopped the picture's fallback. |
+| [unheard-tally-slows-a-restart](bug-unheard-tally-slows-a-restart.md) | Tally that nobody hears slows an encoder's restart (open). |
 | [unknown-for-ever](bug-unknown-for-ever.md) | After an outage of over 8 s, a busy client got `unknown` for ever. |
 | [unlike-twin-legs](bug-unlike-twin-legs.md) | Twin receivers can send unlike legs (open). |
 | [unreadable-batch](bug-unreadable-batch.md) | One router's unreadable batch stopped all three. |
+| [unrelated-apply-puts-routers-on-their-old-stores](bug-unrelated-apply-puts-routers-on-their-old-stores.md) | Unrelated apply puts routers on their old stores. |
+| [unsynced-page-is-confirmed](bug-unsynced-page-is-confirmed.md) | A page that was on no disk was confirmed. |
 | [up-hangs-on-a-refusal](bug-up-hangs-on-a-refusal.md) | A refused reload hung `up` on a hung disk. |
 | [up-starts-a-refused-files-nodes](bug-up-starts-a-refused-files-nodes.md) | After a power cut, `up` started the nodes of a refused file. |
 | [up-stops-too-much](bug-up-stops-too-much.md) | `framelock up` stopped nodes that had to run on. |
-| [slow-router-three-causes](bug-slow-router-three-causes.md) | A slow router cost a frame or two, in three ways. |
+| [upgrade-changes-own-settings](bug-upgrade-changes-own-settings.md) | The upgrade changed a machine's binds, addresses and listeners. |
+| [upgrade-refused-for-a-missed-edit](bug-upgrade-refused-for-a-missed-edit.md) | The upgrade was refused on the right file, if a router had missed the last edit. |
+| [upgrade-starts-on-empty-stores](bug-upgrade-starts-on-empty-stores.md) | The upgrade started on one old store and two empty ones. |
 | [upgraded-shows-share-an-origin](bug-upgraded-shows-share-an-origin.md) | Every upgraded show had the same origin. |
 | [views-and-sockets](bug-views-and-sockets.md) | What a desk told its clients was late, stale or too much. |
 | [waiting-cuts-fill-the-disk](bug-waiting-cuts-fill-the-disk.md) | Waiting cuts used up the schedules' room. |

@@ -21,6 +21,12 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | A repeat with a replica dead and 1% loss in runs of 30 | Seeds 1 to 200 of `loss-in-runs` [passed](failing-seeds.md#sweeps-for-300), with no mend. At `5adae3b4` seed 26 fails: one of the eight pictures that try the standby never came |
 | Cold cuts of 227 and 238 ms, in `cold-cuts` 37 at 20 Mbit/s | Not tried. One of 464 ms was [traced to a burst](failing-seeds.md#sweeps-for-300) |
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
+| In `768-flows` on a quiet host, one camera lost 37 to 240 frames from the drill's start | [Seen three times](what-the-bug-round-cost.md), two of them in 4.0.0. Not traced |
+| In `kestrel`, one frame was never handed on, and no stall excused it | [Seen once](what-the-bug-round-cost.md). Not traced |
+| One lost frame among quick applies, with no fault: `framelock simulate changes --seed 7103024` | Not traced |
+| `schedule_forked` that does not clear, after four empty disks and three orders: `framelock simulate changes --seed 7103198` | Not traced |
+| Under load and faults, one crash had no incident, and one frame of sound was missing | Each was seen once in nine live runs. Not traced |
+| `as_run_copying` stayed at 1 after a forced move, while an old router that was still in the file was off | Seen once, live. Not traced |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
 
 ## What the tests cannot see
