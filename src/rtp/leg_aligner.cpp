@@ -48,10 +48,13 @@ bool LegAligner::may_be_filled(const Held& after) const {
   constexpr Duration kLongestBurst = 500ms;
   const std::optional<Header>& other = latest_.at(1 - after.leg);
   if (!other || ahead(other->sequence) >= ahead(after.packet.view().sequence)) return false;
-  // What the other leg has lost since its last packet does not put it further behind.
-  const Duration silence = std::clamp(after.arrival - heard_at_.at(1 - after.leg), 0ns, kLongestBurst);
-  const Duration skew =
-      span_of(ticks_between(other->timestamp, after.packet.view().timestamp), clock_rate_) - silence;
+  const Duration behind =
+      span_of(ticks_between(other->timestamp, after.packet.view().timestamp), clock_rate_);
+  // What the other leg has lost since its last packet does not put it further behind. But if it was ahead
+  // when it fell silent, it has lost the missing packet too.
+  const Duration silence = after.arrival - heard_at_.at(1 - after.leg);
+  const bool was_ahead = behind - silence < -period_;
+  const Duration skew = was_ahead ? behind : behind - std::clamp(silence, 0ns, kLongestBurst);
   // While the late leg is the one on air, to wait for it makes nothing later than it already is.
   return running_on_ != after.leg || skew <= kPatience + period_;
 }

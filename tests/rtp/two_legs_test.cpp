@@ -1,6 +1,7 @@
 // A camera that sends each packet on two networks (ST 2022-7).
 #include <gmock/gmock.h>
 
+#include "rtp/leg_aligner.h"
 #include "rtp/media_clock.h"
 #include "rtp/venue.h"
 #include "show/shows.h"
@@ -225,6 +226,25 @@ TEST_P(TwoLegs, TheCameraKeepsItsSenderWhenEitherLegIsLeftAlone) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryFormat, TwoLegs, testing::Values(kXs, kJpeg, kRaw));
+
+TEST(TwoLeggedCamera, AHoleDoesNotWaitForAnEarlyLegThatHasFallenSilent) {
+  constexpr int kCutAt = 50;
+  for (int hole = kCutAt + 10; hole < kCutAt + 40; ++hole) {
+    LegAligner aligner(20ms, 90'000, [](MonoTime /*arrival*/, const Packet& /*packet*/) {});
+    const auto bring = [&](std::size_t leg, int number) {
+      Packet packet;
+      packet.sequence = static_cast<std::uint16_t>(number);
+      packet.timestamp = static_cast<std::uint32_t>(number * 1800);
+      const MonoTime now = MonoTime(1s) + number * 20ms + (leg == 0 ? 0ms : 45ms);
+      aligner.add(now, leg, packet, leg == 0 || number >= kCutAt);
+    };
+    for (int number = 0; number <= hole + 1; ++number) {
+      if (number + 2 < kCutAt) bring(0, number + 2);
+      if (number >= 2 && number != hole) bring(1, number);
+    }
+    EXPECT_EQ(aligner.due(), MonoTime::min()) << hole;
+  }
+}
 
 TEST(TwoLeggedCamera, AFreeOneKeepsItsFramesWhenItsEarlyLegFails) {
   Venue venue(kRaw, Timing::kArrival);

@@ -29,7 +29,7 @@ with Twins() as show:
             link.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             link.request("PATCH", path, json.dumps(both_to(port)).encode(), {"Content-Type": "application/json"})
             time.sleep(0.002)
-            wait_for(lambda: has_been_read(link), 5, 0.001)
+            wait_for(lambda: has_been_read(link), 5)
         statuses = [link.getresponse().status for link in links]
         time.sleep(0.3)
         ends.append((statuses, ports_of(first, sender)[0]))
