@@ -17,6 +17,7 @@ class NodeProcess {
  public:
   /// `board` is null unless `framelock up` has started this process.
   NodeProcess(NodeShow& show, const drill::Instruments& instruments, const VersionBoard* board);
+  ~NodeProcess() { show_.records().forget_callers(); }
 
   NodeSetup setup(Records& records);
   rtp::Setup service_setup() const {

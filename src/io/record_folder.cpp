@@ -90,14 +90,19 @@ void RecordFolder::put(std::string name, std::optional<Buffer> value, std::funct
   saver_.save("A record", [this] { save_waiting(); });
 }
 
+void RecordFolder::forget_callers() {
+  const std::scoped_lock lock(mutex_);
+  for (Waiting& waiting : waiting_) waiting.done = nullptr;
+}
+
 void RecordFolder::save_waiting() {
   std::unique_lock lock(mutex_);
   for (; !waiting_.empty(); waiting_.pop_front()) {
     const Waiting& first = waiting_.front();  // Adding to a deque moves nothing in it.
     lock.unlock();
     write(folder_, first.save);
-    if (first.done) first.done();
     lock.lock();
+    if (first.done) first.done();
   }
 }
 

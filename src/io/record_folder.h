@@ -25,6 +25,9 @@ class RecordFolder final : public Records {
   std::vector<std::string> names(std::string_view prefix) const override;
   void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;
 
+  /// Saves that are under way go on, but their `done` is never called. For a node that ends before they do.
+  void forget_callers();
+
   /// As PatientSaver's.
   bool wait(Duration patience) { return saver_.wait(patience); }
   void finish() { saver_.finish(); }

@@ -52,12 +52,12 @@ std::optional<T> open(const Keyring& keyring, KeyId key, const ControlHeader& he
 bool is_join_packet(Bytes packet) { return !packet.empty() && packet[0] == kJoinMark; }
 
 std::optional<Buffer> JoinServer::answer(const Show& show, const std::shared_ptr<const Version>& version,
-                                         Bytes request) {
+                                         Bytes request, bool is_latest) {
   const auto header = read_control_header(request);
   const NodeConfig* const asker = header ? lookup(show.nodes, header->sender) : nullptr;
   const KeyId* const departed =
       header && version ? lookup(version->file.pins.departed, header->sender) : nullptr;
-  if (asker == nullptr && departed == nullptr) return std::nullopt;
+  if (departed != nullptr ? !is_latest : asker == nullptr) return std::nullopt;
   const KeyId key = departed != nullptr ? *departed : asker->key();
   const auto asked = open<Request>(keyring_, key, *header, request);
   if (!asked || asked->padding.size() < kPaddingBytes) return std::nullopt;

@@ -22,9 +22,9 @@ class JoinServer {
 
   /// Empty unless the request is from a node of the show, or one that it had. The answer is no longer than
   /// the request, so one that is replayed from a false address gains its sender nothing. `version` may be
-  /// null.
-  std::optional<Buffer> answer(const Show& show, const std::shared_ptr<const Version>& version,
-                               Bytes request);
+  /// null. Unless it `is_latest`, no node is told that it was removed, since it may have been added again.
+  std::optional<Buffer> answer(const Show& show, const std::shared_ptr<const Version>& version, Bytes request,
+                               bool is_latest = true);
 
  private:
   Id self_;

@@ -130,9 +130,22 @@ struct Node::Parts final : Mesh::Owner {
     seatings.hear_digest(now, peer, digest);
   }
 
-  void answer_join(const Batch& from, Bytes request) {
+  /// Any later version is on two of the catalogue's three routers.
+  bool has_latest_version(MonoTime now) const {
+    const std::uint64_t own = versions.published_number();
+    int heard = 0;
+    for (const Id router : setup.show->catalogue) {
+      const bool is_self = router == setup.self;
+      if (!is_self && !node.link(now, router).up) continue;
+      if ((is_self ? versions.newest().number : node.link(now, router).versions.held) > own) return false;
+      ++heard;
+    }
+    return heard >= 2;
+  }
+
+  void answer_join(MonoTime now, const Batch& from, Bytes request) {
     if (!joins) joins.emplace(setup.self, setup.keyring, setup.host.random());
-    if (const auto answer = joins->answer(*setup.show, node.version(), request))
+    if (const auto answer = joins->answer(*setup.show, node.version(), request, has_latest_version(now)))
       setup.host.port(kControlThread).send({from.path, from.peer, *answer, answer->size()});
   }
 
@@ -183,7 +196,8 @@ Node::~Node() = default;
 void Node::receive(MonoTime now, const Batch& batch) {
   const MonoTime latest = parts_->advance(now);
   batch.for_each_packet([&](Bytes packet) {
-    if (is_join_packet(packet) && self().role == Role::kRouter) return parts_->answer_join(batch, packet);
+    if (is_join_packet(packet) && self().role == Role::kRouter)
+      return parts_->answer_join(now, batch, packet);
     if (is_join_packet(packet) && !parts_->founding_calls.empty()) {
       for (FoundingCall& call : parts_->founding_calls) call.hear_stranger(packet);
       return;
