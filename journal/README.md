@@ -205,10 +205,12 @@ The last column names what a later entry has replaced.
 | [a-power-cut-hides-a-gap](bug-a-power-cut-hides-a-gap.md) | A power cut hid the cuts that full disks had dropped. |
 | [a-reload-ends-a-child-at-birth](bug-a-reload-ends-a-child-at-birth.md) | A reload ended a node that was just being started. |
 | [a-router-asks-from-any-address](bug-a-router-asks-from-any-address.md) | A router asked its peers from an address that it did not bind. |
+| [a-save-outlives-its-node](bug-a-save-outlives-its-node.md) | A node crashed when it stopped amid a save. |
 | [a-silent-peers-ticks-stall-a-start](bug-a-silent-peers-ticks-stall-a-start.md) | Three routers waited for ever for ticks that only a past life had committed. |
 | [a-spares-disk-holds-up-a-start](bug-a-spares-disk-holds-up-a-start.md) | A spare with a rehearsal's store kept a production dark. |
 | [a-spares-rehearsal-enters-the-log](bug-a-spares-rehearsal-enters-the-log.md) | A spare's rehearsal entered the real as-run log. |
 | [a-stale-drop-ends-an-output](bug-a-stale-drop-ends-an-output.md) | A drop from before a cold start helped to end an output. |
+| [a-stale-router-dismisses-a-node](bug-a-stale-router-dismisses-a-node.md) | A router that was one version behind stopped a node that had been added again. |
 | [a-start-takes-a-refused-file](bug-a-start-takes-a-refused-file.md) | A start took a file that a reload refuses. |
 | [a-test-blames-the-standby](bug-a-test-blames-the-standby.md) | A test blamed the standby for a loss of its own making. |
 | [a-trials-desk-puts-the-log-in-doubt](bug-a-trials-desk-puts-the-log-in-doubt.md) | A trial's desk puts a new show's log in doubt (open). |
@@ -269,6 +271,7 @@ The last column names what a later entry has replaced.
 | [deleted-pages-come-back](bug-deleted-pages-come-back.md) | Deleted pages came back with a router that had been away. |
 | [desk-prolongs-a-power-cut](bug-desk-prolongs-a-power-cut.md) | A late desk made a power cut last longer, and a late receiver hid its name. |
 | [desk-serves-plain-http](bug-desk-serves-plain-http.md) | A desk took tokens by plain HTTP on every address. |
+| [desk-that-missed-two-files](bug-desk-that-missed-two-files.md) | A desk that had missed two files booked the other camera. |
 | [destinations-that-differ](bug-destinations-that-differ.md) | Destinations that were not sent, sent other packets, or were off and shown on air. |
 | [digest-leaves-settings-out](bug-digest-leaves-settings-out.md) | `show_differs` missed offsets, destinations and labels. |
 | [diverged-router-answers](bug-diverged-router-answers.md) | A router whose state differed gave a wrong answer. |
@@ -276,6 +279,7 @@ The last column names what a later entry has replaced.
 | [drills-stall-each-other](bug-drills-stall-each-other.md) | Drills that ran side by side stalled each other. |
 | [drop-frame-at-239](bug-drop-frame-at-239.md) | 239.76 counted in drop frame. |
 | [earlier-file-wakes-old-stores](bug-earlier-file-wakes-old-stores.md) | An earlier show file woke its old stores. |
+| [earlier-nmos-request-undoes-a-later-one](bug-earlier-nmos-request-undoes-a-later-one.md) | An earlier NMOS request undid a later one. |
 | [early-frames-froze-twins](bug-early-frames-froze-twins.md) | Twin gateways froze a camera whose frames were numbered early. |
 | [edited-addresses-are-dropped-for-good](bug-edited-addresses-are-dropped-for-good.md) | Edited addresses are dropped for good. |
 | [exact-take-behind-a-cold-one](bug-exact-take-behind-a-cold-one.md) | An exact take was refused behind a cold one. |
@@ -301,6 +305,7 @@ The last column names what a later entry has replaced.
 | [free-sound-after-a-new-time](bug-free-sound-after-a-new-time.md) | Free-running sound stayed silent after show time went back. |
 | [fuzzer-forbids-what-any-node-may-send](bug-fuzzer-forbids-what-any-node-may-send.md) | The fuzzer of control packets forbade three topics that any node may send. |
 | [gateway-table-loses-connections](bug-gateway-table-loses-connections.md) | A gateway's table lost the venue's NMOS connections. |
+| [gateway-takes-a-removed-twins-connection](bug-gateway-takes-a-removed-twins-connection.md) | A restarted gateway took a removed twin's NMOS connection. |
 | [go-of-another-matrix](bug-go-of-another-matrix.md) | A go cut without its crosspoint of another matrix. |
 | [green-lamp-on-anothers-preview](bug-green-lamp-on-anothers-preview.md) | The green lamp showed one camera, and the take aired another. |
 | [group-readable-tokens](bug-group-readable-tokens.md) | A store that its group could read lost its tokens and withdrawals. |
@@ -318,6 +323,7 @@ The last column names what a later entry has replaced.
 | [hidden-operator](bug-hidden-operator.md) | A search told that a hidden operator exists. |
 | [history-of-a-hidden-receiver](bug-history-of-a-hidden-receiver.md) | `/v1/history` showed a receiver that the token may not see. |
 | [holder-awaited-wrongly](bug-holder-awaited-wrongly.md) | A gateway waited for the wrong encoder. |
+| [hole-beside-a-silent-leg](bug-hole-beside-a-silent-leg.md) | A hole beside a silent leg cost the next frame too. |
 | [hung-disk-keeps-a-router-out](bug-hung-disk-keeps-a-router-out.md) | One full, hung or slow disk kept every other router from rejoining. |
 | [hung-disk-raises-no-alarm](bug-hung-disk-raises-no-alarm.md) | A disk that hung raised no alarm. |
 | [hung-recorder-holds-its-receiver](bug-hung-recorder-holds-its-receiver.md) | A hung recording disk took a receiver's outputs off air. |
@@ -328,6 +334,7 @@ The last column names what a later entry has replaced.
 | [jitter-amid-cuts](bug-jitter-amid-cuts.md) | A burst of jitter amid cold cuts cost frames. |
 | [jitter-taken-for-a-queue](bug-jitter-taken-for-a-queue.md) | A budget that dropped the only copy, on a guess. |
 | [join-takes-a-file-that-its-key-did-not-sign](bug-join-takes-a-file-that-its-key-did-not-sign.md) | Join takes a file that its key did not sign. |
+| [joined-gateway-inherits-nothing](bug-joined-gateway-inherits-nothing.md) | A new gateway that had joined inherited no NMOS connections. |
 | [junk-counted-as-a-copy](bug-junk-counted-as-a-copy.md) | Junk that was counted as a copy. |
 | [lamp-between-two-desks](bug-lamp-between-two-desks.md) | A lamp blinked between two desks of different productions. |
 | [large-save-on-a-full-disk](bug-large-save-on-a-full-disk.md) | A full disk failed any save of over 1 MiB. |
@@ -370,6 +377,7 @@ The last column names what a later entry has replaced.
 | [new-keeper-vouches-for-incidents](bug-new-keeper-vouches-for-incidents.md) | A keeper on a new disk vouched for the list of incidents. |
 | [new-rate-repeats-cuts](bug-new-rate-repeats-cuts.md) | A lower rate with a longer delay made cuts again. |
 | [new-routers-vouch-for-a-log](bug-new-routers-vouch-for-a-log.md) | New routers vouched for a log that they never had. |
+| [new-ssrc-at-another-rate](bug-new-ssrc-at-another-rate.md) | A free sound that changes rate under a new SSRC airs at the wrong pitch. |
 | [new-ssrc-silences-a-free-sound](bug-new-ssrc-silences-a-free-sound.md) | A new SSRC silenced a free sound for half a second. |
 | [new-stores-path-empties-every-router](bug-new-stores-path-empties-every-router.md) | New stores path empties every router. |
 | [next-shows-log-is-never-whole](bug-next-shows-log-is-never-whole.md) | Next shows log is never whole. |

@@ -37,3 +37,12 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 - The drills' judge excuses carried cameras under any `limit` on a hub's only router, and some fallbacks. Under two faults, other than a dark camera, it counts a gap from both twins as a repeat.
 - `DISABLED_LiveFull` is off, `LiveIndependent` can end as skipped, and some tests of congestion [fail on other seeds](failing-seeds.md).
 - `768-flows` at 25 Mbit/s, `every-camera` and `ten-times` [fail on 32 cores](earlier-figures.md).
+
+## Read in the code, and not run
+
+- An era that fails to start, and needs a second order, [should leave the log in doubt](bug-one-order-began-two-eras.md).
+- Two `reload`s that are sent straight to one restarting node may merge, so that one gets no answer.
+- A gateway that was down for the whole life of its twin would take that twin's NMOS connections.
+- NMOS requests that overlap at two twins may be made in either order.
+- A desk that was cut off through a swap of names, and the swap back, may read a command by the wrong names.
+- [A cancel just after a forced file](bug-a-forced-file-leaves-an-output-frozen.md) may leave an output on the removed camera.
