@@ -488,6 +488,7 @@ The last column names what a later entry has replaced.
 | [returning-hub-holds-up-a-start](bug-returning-hub-holds-up-a-start.md) | A hub that ran its old schedule for seconds makes the next cold start wait for an order (open). |
 | [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [returning-routers-stop](bug-returning-routers-stop.md) | Routers that a file added again stopped at every start. |
+| [reused-number-is-unknown](bug-reused-number-is-unknown.md) | A reused number is `unknown` after any new file (open). |
 | [router-on-a-new-disk-goes-to-its-old-address](bug-router-on-a-new-disk-goes-to-its-old-address.md) | Router on a new disk goes to its old address. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [router-that-never-ran](bug-router-that-never-ran.md) | A router that never ran could not be taken out. |

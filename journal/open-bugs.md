@@ -25,7 +25,8 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | In `kestrel`, one frame was never handed on, and no stall excused it | [Seen once](what-the-bug-round-cost.md). Not traced |
 | One lost frame among quick applies, with no fault: `framelock simulate changes --seed 7103024` | Not traced |
 | `schedule_forked` that does not clear, after four empty disks and three orders: `framelock simulate changes --seed 7103198` | Not traced |
-| Under load and faults, one crash had no incident, and one frame of sound was missing | Each was seen once in nine live runs. Not traced |
+| Under load and faults, six kills or power cuts had no incident, and one frame of sound was missing | Seen in eleven live runs. Not traced |
+| 14 frames were lost after a forced move, under load and faults | Seen once. It may be [the move beside a dead router](bug-a-move-with-a-dead-router.md) |
 | `as_run_copying` stayed at 1 after a forced move, while an old router that was still in the file was off | Seen once, live. Not traced |
 | Advice of 302 ms where 112 is right | One seed of 36 still has it: `--gtest_random_seed=21` on `LeastDelay.TheAdviceAllowsForPathsThatFailTogether` |
 
