@@ -17,18 +17,20 @@ enum class Count : std::uint8_t {
   kMalformed,
   kForged,  ///< Packets that failed authentication, or whose sender may not send that flow.
   kFramesMerged,
-  kFramesTooLate,    ///< Frames that were not sent, or not to the end, because their time had passed.
-  kFramesRefused,    ///< Frames that came from a camera twice, or too large.
-  kFramesWithdrawn,  ///< Frames that were sent ahead on a lease, and then changed by a cut.
-  kFramesShed,       ///< Frames for which a receiver had no room.
-  kFramesDisputed,   ///< Frames that were not played, because two routers named different sources.
-  kPacketsPushed,    ///< Those of kPacketsSent that a router passed on unasked to a replica in its hub.
+  kFramesTooLate,      ///< Frames that were not sent, or not to the end, because their time had passed.
+  kFramesRefused,      ///< Frames that came from a camera twice, or too large.
+  kFramesWithdrawn,    ///< Frames that were sent ahead on a lease, and then changed by a cut.
+  kFramesShed,         ///< Frames for which a receiver had no room.
+  kFramesDisputed,     ///< Frames that were not played, because two routers named different sources.
+  kPacketsPushed,      ///< Those of kPacketsSent that a router passed on unasked to a replica in its hub.
+  kPacketsKeptSealed,  ///< At a router. Those that it opens later are counted again.
 };
 
-inline constexpr std::array<std::string_view, 15> kCountNames{
-    "packets_sent",          "packets_resent",    "packets_merged", "packets_surplus", "packets_untimely",
-    "packets_other_version", "packets_malformed", "packets_forged", "frames_merged",   "frames_too_late",
-    "frames_refused",        "frames_withdrawn",  "frames_shed",    "frames_disputed", "packets_pushed"};
+inline constexpr std::array<std::string_view, 16> kCountNames{
+    "packets_sent",     "packets_resent",        "packets_merged",    "packets_surplus",
+    "packets_untimely", "packets_other_version", "packets_malformed", "packets_forged",
+    "frames_merged",    "frames_too_late",       "frames_refused",    "frames_withdrawn",
+    "frames_shed",      "frames_disputed",       "packets_pushed",    "packets_kept_sealed"};
 
 /// One worker's counts. Only it adds to them, so no addition needs a lock, and any thread may read.
 class Counters {

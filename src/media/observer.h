@@ -48,7 +48,10 @@ class Observer {
   // At a router.
 
   virtual void on_merged(Id /*flow*/, FrameNumber /*frame*/) {}
-  virtual void on_released(Id /*flow*/, const FrameSlot& /*slot*/) {}
+  /// Whether the packets that are still sealed are to be opened before the frame is released.
+  virtual bool audits(Id /*flow*/, FrameNumber /*frame*/) { return false; }
+  /// Of a frame that never became whole. `rows` are those that came, for each block, opened or not.
+  virtual void on_released(Id /*flow*/, const FrameSlot& /*slot*/, const std::vector<Rows>& /*rows*/) {}
   /// A batch of a picture's packets has left. `is_last` also comes without one, if its time has run out.
   virtual void on_picture_sent(Id /*output*/, FrameNumber /*frame*/, bool /*has_left*/, bool /*is_last*/) {}
   virtual void on_marker_sent(Id /*output*/, FrameNumber /*frame*/) {}

@@ -216,6 +216,8 @@ FrameRepair::Look FrameRepair::repair(ShowTime now, Watch& watch, Trigger& trigg
     const ShowTime wanted = wanted_from(need, frame);
     watch.stands_by = now < wanted;
     if (watch.stands_by) return put_off(now, need, progress, timeline, wanted);
+    unseal(flow, frame);
+    is_whole = is_open && slot->assembly->grain();
   }
   if (slot == nullptr && now < timeline.due() && !progress.follows_a_sign)
     progress.follows_a_sign = frames_.has_any_begun(flow, frame - 1, frame - 1);

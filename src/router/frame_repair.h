@@ -24,6 +24,8 @@ class FrameRepair {
   std::function<ShowTime(const Need&, FrameNumber)> wanted_from = [](const Need&, FrameNumber) {
     return ShowTime::min();
   };
+  /// Has the merger take what has been kept sealed of a frame that is now wanted.
+  std::function<void(Id flow, FrameNumber)> unseal = [](Id, FrameNumber) {};
 
   void follow(const std::vector<Need>& needs);
   /// `wanted_from` may now give an earlier time: for this production's needs, or with none for all.

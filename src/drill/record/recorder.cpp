@@ -8,6 +8,9 @@
 namespace framelock::drill {
 namespace {
 
+/// Far more are audited than the judge lets a hub lose.
+constexpr std::uint64_t kFramesToAnAudit = 32;
+
 bool read_through(const Playout& picture) {
   return !picture.layers.empty() && std::ranges::all_of(picture.layers, [](const GrainPtr& layer) {
     return read_synthetic(*layer).intact;
@@ -53,10 +56,14 @@ Duration Recorder::clock_error(MonoTime now) {
 
 void Recorder::on_merged(Id flow, FrameNumber frame) { lines_ += merged_line(name_of(flow), frame); }
 
-void Recorder::on_released(Id flow, const FrameSlot& slot) {
-  if (slot.grain()) return;
-  const Assembly& assembly = *slot.assembly;
-  lines_ += held_line(name_of(flow), slot.frame, slot.version, assembly.shape().data_rows, assembly.held());
+/// All routers draw the same frames, of which only rows that are authentic then count.
+bool Recorder::audits(Id flow, FrameNumber frame) {
+  return XXH3_64bits_withSeed(&frame, sizeof frame, ~static_cast<std::uint64_t>(flow)) % kFramesToAnAudit ==
+         0;
+}
+
+void Recorder::on_released(Id flow, const FrameSlot& slot, const std::vector<Rows>& rows) {
+  lines_ += held_line(name_of(flow), slot.frame, slot.version, slot.assembly->shape().data_rows, rows);
 }
 
 void Recorder::on_picture_sent(Id output, FrameNumber frame, bool has_left, bool is_last) {

@@ -32,7 +32,8 @@ class Recorder final : public Observer {
   bool is_camera_off(Id camera) override { return probes_.is_camera_off(camera); }
   Duration clock_error(MonoTime now) override;
   void on_merged(Id flow, FrameNumber frame) override;
-  void on_released(Id flow, const FrameSlot& slot) override;
+  bool audits(Id flow, FrameNumber frame) override;
+  void on_released(Id flow, const FrameSlot& slot, const std::vector<Rows>& rows) override;
   void on_picture_sent(Id output, FrameNumber frame, bool has_left, bool is_last) override;
   void on_marker_sent(Id output, FrameNumber frame) override;
   void on_picture_run(MonoTime now, const PacketRun& run, FrameWindow window) override;
