@@ -58,12 +58,12 @@ void LoadControl::on_broken_frame(Id id, FrameNumber frame) {
     limited_.insert(flow->replicas.standby);
 }
 
-std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period) {
+std::map<Id, Allowances> LoadControl::poll(ShowTime now, Duration period, Duration patience) {
   if (std::exchange(batch_, {}) != decltype(batch_){}) {
     behind_until_ = now - last_arrival_ > kLongLag ? now + kNextRead : now;
     last_read_ = now;
   }
-  const std::optional<LoadSample> load = meter_.poll(now, period);
+  const std::optional<LoadSample> load = meter_.poll(now, period, patience);
   if (load) on_load(now, period, *load);
   // However long the last packets waited, a silence shows that nothing is waiting now.
   const bool has_emptied = now - last_read_ > period / 2 && queue(now) > period / 2;

@@ -28,13 +28,15 @@ class LoadControl {
   /// A frame of that flow was repeated, though part of it had come.
   void on_broken_frame(Id id, FrameNumber frame);
   /// Returns what to tell each replica. Call it after reading packets, and at least once a period.
-  std::map<Id, Allowances> poll(ShowTime now, Duration period);
+  std::map<Id, Allowances> poll(ShowTime now, Duration period, Duration patience = {});
 
   /// How much further apart than usual a frame's packets may come, with none lost.
   Duration spacing(ShowTime now, Duration period) const;
   bool lacks_room() const { return budget_.copies() < 1; }
   /// Whether what seems to be missing may only be waiting to be read.
   bool is_behind(ShowTime now) const { return now < behind_until_; }
+  /// Whether any replica is being told to send less.
+  bool is_limiting() const { return !limited_.empty(); }
 
  private:
   /// What one replica sends for each frame, parity included.

@@ -26,12 +26,13 @@ void LoadMeter::on_new_packet(const PacketHeader& header) {
   if (const Batch& batch = batches_.back(); batch.path == kLan) jitter_.add(header, batch.sent, batch.taken);
 }
 
-std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period) {
+std::optional<LoadSample> LoadMeter::poll(ShowTime now, Duration period, Duration patience) {
   if (now >= spell_ends_) {
     spell_ends_ = now + kUsualSpell;
     for (auto& [sender, usual] : usual_) usual = {.before = usual.current};
   }
-  for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size()))) time(now, batch);
+  for (Batch& batch : std::span(batches_).subspan(std::exchange(read_, batches_.size())))
+    time(now, patience, batch);
   last_wait_ = !batches_.empty() && is_near(now, batches_.back()) ? batches_.back().wait() : 0ns;
   const Duration jitter = jitter_.jitter([&](Id sender) { return !is_slow(now, sender); });
   const bool is_sudden = !was_long_ && last_wait_ > kSuddenQueue + jitter && !awaits_second_sender(jitter);
@@ -79,8 +80,8 @@ void LoadMeter::forget_before_wait() {
 }
 
 /// A queue keeps its order. So a batch that was overtaken was held up elsewhere, until the other had left.
-void LoadMeter::time(ShowTime now, Batch& batch) {
-  batch.taken = std::max(batch.taken, now - InterruptModerator::kUsualHoldoff);
+void LoadMeter::time(ShowTime now, Duration patience, Batch& batch) {
+  batch.taken = std::max(batch.taken, now - std::max(patience, InterruptModerator::kUsualHoldoff));
   Usual& usual = usual_[{batch.sender, batch.path}];
   usual.current = std::min(usual.current, batch.taken - batch.sent);
   batch.way = std::min(usual.current, usual.before);

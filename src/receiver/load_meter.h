@@ -45,8 +45,8 @@ class LoadMeter {
   void on_new_packet(const PacketHeader& header);
   void add_bytes(std::size_t bytes) { batches_.back().bytes += bytes; }
   /// The thread has read all batches so far. Returns a result once in each period whose batches
-  /// can be timed.
-  std::optional<LoadSample> poll(ShowTime now, Duration period);
+  /// can be timed. If it chose to let them wait longer than usual, that `patience` is no sign of load.
+  std::optional<LoadSample> poll(ShowTime now, Duration period, Duration patience = {});
   /// Of the batch that was last read, if that is near and came in this period.
   Duration last_wait() const { return last_wait_; }
   /// Whether a sender in this hub has lately been overtaken, as no queue at this end would allow, and no
@@ -83,7 +83,7 @@ class LoadMeter {
   std::span<const Batch> last_to_wait() const;
   bool awaits_second_sender(Duration jitter) const;
   void forget_before_wait();
-  void time(ShowTime now, Batch& batch);
+  void time(ShowTime now, Duration patience, Batch& batch);
   /// From this hub, in its order, and from a sender that is not slow.
   bool is_near(ShowTime now, const Batch& batch) const;
   /// Only other hubs were heard in this period, but a sound sender in this one lately was. Their waits may be
