@@ -7,6 +7,8 @@
 
 namespace framelock {
 
+class Borrower;
+
 /// What a drill may put between one UDP socket and the kernel. On air there is none.
 class SocketLayer {
  public:
@@ -20,6 +22,8 @@ class SocketLayer {
   virtual int ready_fd() const = 0;
   /// Batches that found the socket's buffer full. Any thread may ask.
   virtual std::uint32_t drops() const = 0;
+  /// What stands in for a card that sends from the node's own pages (io/send_ring.h).
+  virtual Borrower& borrower() = 0;
 };
 
 }  // namespace framelock

@@ -6,8 +6,10 @@
 #include "io/loop.h"
 #include "io/priority.h"
 #include "io/recent_peak.h"
+#include "io/send_ring.h"
 #include "io/source_chooser.h"
 #include "io/udp.h"
+#include "io/zero_copy.h"
 #include "node/node.h"
 #include "wire/moderation.h"
 
@@ -20,13 +22,14 @@ inline constexpr int kControlBufferBytes = 4 << 20;
 inline constexpr int kLeastBufferBytes = 4 << 20;
 
 /// One of a node's threads in a real process, with its socket on each path.
-class SocketPort final : public Port {
+class SocketPort final : public Port, public BatchRoom {
  public:
   /// Throws if a port is taken. An interface that is missing is waited for.
   SocketPort(const NodeConfig& config, int thread, const Platform& clock);
 
   void send(const Batch& batch) override;
   void wake() override;
+  MutableBytes room() override { return ring_.room(); }
 
   /// If the actor throws, `on_failure` is called on this port's thread, which then does nothing more.
   void start(Node& node, std::function<void(std::exception_ptr)> on_failure);
@@ -44,6 +47,8 @@ class SocketPort final : public Port {
     UdpOptions options;
     std::optional<UdpSocket> socket;
     std::optional<UdpSocket> quiet;  ///< Only a control thread has one.
+    std::unique_ptr<ZeroCopy> zero_copy;
+    Borrower* borrower = nullptr;  ///< That, or a drill's layer. Only a gateway's workers lend.
 
     int error = ENODEV;                    ///< Why it has none.
     std::optional<SourceChooser> sources;  ///< For a wildcard that peers call.
@@ -53,20 +58,21 @@ class SocketPort final : public Port {
     }
   };
 
-  void open(PathSocket& path) const;
+  void open(PathSocket& path);
   void watch(Path path);
   std::size_t read(Path path, const UdpSocket& socket);
   void drain(Path path, const UdpSocket& socket);
   void read_quiet_packets();
   MonoTime poll(MonoTime now);
   void follow_interfaces(MonoTime now);
-  bool send_on(PathSocket& path, const UdpSocket& socket, const Batch& batch) const;
+  bool send_on(PathSocket& path, const UdpSocket& socket, const Batch& batch);
   void count_work(const Batch& batch) const;
   void note_failed_send(const Batch& batch, int error);
   template <class Work>
   void guarded(const Work& work);
 
   int thread_index_;
+  bool lends_pages_;
   Urgency urgency_;
   const Platform& clock_;
   Node* node_ = nullptr;
@@ -78,6 +84,7 @@ class SocketPort final : public Port {
   std::uint64_t drops_of_closed_sockets_ = 0;
   MonoTime interfaces_due_ = kNever;
   ReceiveSpace space_;
+  SendRing ring_;
 
   InterruptModerator moderator_;
   std::atomic<bool> is_woken_ = false;

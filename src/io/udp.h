@@ -58,9 +58,10 @@ class UdpSocket {
   /// Packets that the kernel dropped because the buffer was full. A GRO batch counts as one.
   std::uint32_t kernel_drops() const;
 
+  using Sendmsg = std::function<ssize_t(int fd, const msghdr&)>;
   /// Never blocks. False if the kernel refused, and then `errno` says why. A wildcard socket may be given
   /// one of the machine's addresses to send `from`.
-  bool send(const Batch& batch, const std::optional<Address>& from = {}) const;
+  bool send(const Batch& batch, const std::optional<Address>& from = {}, const Sendmsg& instead = {}) const;
 
   /// Hands over some of what is waiting, each batch with the time that it has waited in the kernel.
   /// Returns the number of batches, which is at least ReceiveSpace::kBatches if there may be more.
@@ -68,7 +69,7 @@ class UdpSocket {
 
  private:
   std::string interface_name() const;
-  bool send_whole(const Batch& batch, const std::optional<Address>& from) const;
+  bool send_whole(const Batch& batch, const std::optional<Address>& from, const Sendmsg& instead = {}) const;
   std::size_t receive_some(ReceiveSpace& space, std::size_t most,
                            const std::function<void(const Batch&, Duration age)>& take) const;
 

@@ -6,6 +6,7 @@
 
 #include <bit>
 
+#include "drill/link_layer/loans.h"
 #include "wire/codec.h"
 
 namespace framelock::drill {
@@ -18,7 +19,10 @@ std::size_t most_numbers(const EmulatorPlan& plan, const std::vector<NodeThread>
   std::map<Id, std::size_t> links_into;
   for (const LinkSettings& link : plan.network.links) ++links_into[link.name.to];
   std::size_t count = 2 + plan.network.links.size() * (4 + kDropKinds);
-  for (const NodeThread& thread : threads) count += 3 + kPorts + links_into[thread.node->site];
+  for (const NodeThread& thread : threads) {
+    count += 3 + kPorts + links_into[thread.node->site];
+    if (Loans::may_lend(thread)) count += SendRing::kMostChunks;
+  }
   for (const NetworkEvent& event : plan.network.events) {
     count += event.nodes.size() * (1 + kPorts);
     if (event.kind == NetworkEvent::Kind::kLimit) count += plan.network.links.size();

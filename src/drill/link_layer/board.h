@@ -22,14 +22,15 @@ class Board {
  public:
   /// What a number is. The comments say what tells those of one kind apart.
   enum class Kind : std::uint8_t {
-    kZero,     ///< The events' zero.
-    kDropped,  ///< See EmulatorReport.
-    kModel,    ///< By a key of NetworkModel's.
-    kAlarm,    ///< By thread: the state of its Doorbell.
-    kInbox,    ///< By thread: a UDP port.
-    kLine,     ///< By thread and line: a UDP port.
-    kSpentNs,  ///< By thread: its time in the layer.
-    kBytes,    ///< By link, as are the rest.
+    kZero,      ///< The events' zero.
+    kDropped,   ///< See EmulatorReport.
+    kModel,     ///< By a key of NetworkModel's.
+    kAlarm,     ///< By thread: the state of its Doorbell.
+    kInbox,     ///< By thread: a UDP port.
+    kLine,      ///< By thread and line: a UDP port.
+    kSpentNs,   ///< By thread: its time in the layer.
+    kReturned,  ///< By thread and chunk: see Loans.
+    kBytes,     ///< By link, as are the rest.
     kDuplicated,
     kCorrupted,
     kPackets,  ///< And by Drop.

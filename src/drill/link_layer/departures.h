@@ -6,6 +6,7 @@
 
 #include "drill/link_layer/doorbell.h"
 #include "drill/link_layer/sockets.h"
+#include "drill/link_layer/splicer.h"
 #include "drill/link_layer/stopwatch.h"
 #include "drill/link_layer/waybill.h"
 #include "impairment/network_model.h"
@@ -16,7 +17,9 @@ class Departures {
  public:
   Departures(const Board& board, std::uint32_t thread);
 
-  ssize_t send(Path path, int fd, const msghdr& message, Stopwatch& watch);
+  /// With a `ring`, the message is the batch in its room.
+  ssize_t send(Path path, int fd, const msghdr& message, Stopwatch& watch, SendRing* ring = nullptr);
+  Loans& loans() { return loans_; }
 
  private:
   /// The way to one front.
@@ -42,6 +45,7 @@ class Departures {
     const Route& route;
     std::span<const iovec> batch;
     Stopwatch& watch;
+    SendRing* ring = nullptr;
     Waybill waybill;
     bool keeps_order = false;
   };
@@ -51,7 +55,9 @@ class Departures {
   void count(std::size_t link, const TrafficCounters& counters) const;
   void dispatch(Sending& sending, std::span<const Survivor> parcel);
   void add_pieces(std::span<const iovec> batch, std::span<const Survivor> parcel);
-  bool transmit(const Sending& sending, std::uint16_t port);
+  bool transmit(Sending& sending, std::uint16_t port, bool is_line = false);
+  /// Sends the parcel in `pieces_` from the ring's own pages. False if it has to be copied.
+  bool lend(Sending& sending, const msghdr& message);
 
   const Board& board_;
   std::uint32_t thread_;
@@ -60,9 +66,12 @@ class Departures {
   boost::unordered_flat_map<std::uint64_t, Route> routes_;
   UdpSocket sink_;  ///< Never read. A batch that is lost whole goes here, so that sending it is not free.
   sockaddr_in sink_address_;
+  Loans loans_{board_, thread_};
+  Splicer splicer_;
 
   std::vector<Survivor> survivors_;
   std::vector<iovec> pieces_;
+  std::vector<iovec> lent_pieces_;
   std::vector<Hold> holds_;
   std::deque<std::uint8_t> changed_bytes_;
 };

@@ -36,7 +36,7 @@ struct LinkLayer::Lane {
   std::atomic<std::int64_t>& spent_ns;
 };
 
-class LinkLayer::PathLayer final : public SocketLayer {
+class LinkLayer::PathLayer final : public SocketLayer, public Borrower {
  public:
   // An epoll takes a descriptor only once, so each socket has its own for the lane's doorbell.
   PathLayer(std::shared_ptr<Lane> lane, Path path)
@@ -54,6 +54,15 @@ class LinkLayer::PathLayer final : public SocketLayer {
   }
   int ready_fd() const override { return ready_.get(); }
   std::uint32_t drops() const override { return lane_->arrivals.drops(path_); }
+
+  Borrower& borrower() override { return *this; }
+  ssize_t send(int fd, const msghdr& message, SendRing& ring) override {
+    Stopwatch watch(lane_->spent_ns);
+    Departures& departures = lane_->departures;
+    return departures.send(path_, fd, message, watch, departures.loans().are_possible() ? &ring : nullptr);
+  }
+  bool holds(std::size_t chunk) override { return lane_->departures.loans().are_out(chunk); }
+  void forget(std::size_t chunk) override { lane_->departures.loans().write_off(chunk); }
 
  private:
   std::shared_ptr<Lane> lane_;

@@ -2,6 +2,7 @@
 // packets of one batch that get through, and a Hold for each if they do not all arrive together.
 #pragma once
 
+#include "drill/link_layer/loans.h"
 #include "wire/port.h"
 
 namespace framelock::drill {
@@ -16,6 +17,7 @@ struct Waybill {
   Path path = kLan;
   bool wants_line = false;  ///< It is large, and nothing that is sent later by its link can arrive sooner.
   bool is_quiet = false;    ///< As in wire/quiet.h, so it rings no doorbell.
+  Loans::Ticket loan;
 };
 
 /// How long after the waybill's time a packet arrives.

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "wire/bytes.h"
+
+namespace framelock {
+
+/// What a port may offer besides sending: memory from which it can send a batch without copying it.
+class BatchRoom {
+ public:
+  virtual ~BatchRoom() = default;
+  /// kMaxBatchBytes for the next batch. Once sent it must not be written to, but it may be sent again until
+  /// the next call.
+  virtual MutableBytes room() = 0;
+};
+
+}  // namespace framelock
