@@ -88,6 +88,7 @@ class ReceiverWorker final : public MediaWorker {
     /// The frames before this need no other look, by that revision of the leases.
     FrameNumber settled_until = 0;
     std::uint64_t settled_by = 0;
+    FrameNumber first_lacking = 0;
     NackTimer nacks;
     ShowTime next_asking;
     std::optional<TwinLeg> twin;
