@@ -13,8 +13,10 @@
 #include <thread>
 
 #include "drill/emulator/front.h"
+#include "drill/link_layer/doorbell.h"
 #include "drill/link_layer/link_layer.h"
 #include "impairment/network_model.h"
+#include "io/send_ring.h"
 #include "io/udp.h"
 #include "time/rate.h"
 #include "wire/quiet.h"
@@ -214,6 +216,38 @@ TEST_F(LinkLayerTest, AQuietPacketRingsNoDoorbellAndIsReadInItsTurn) {
   to.receive(space,
              [&](const Batch& batch, Duration /*age*/) { were_quiet.push_back(is_quiet(batch.bytes)); });
   EXPECT_EQ(were_quiet, (std::vector{true, false}));
+}
+
+TEST_F(LinkLayerTest, LentPacketsNeverChangeWhileTheyWaitAndTheirChunksComeBack) {
+  start({.delay = 1ms});
+  constexpr std::size_t kBytes = 1400;
+  constexpr std::uint32_t kInBatch = 40;
+  const auto under = layer->under(address_of(kVenue, 1, false).plus(1));
+  Borrower& borrower = under->borrower();
+  SendRing ring(2);
+  ring.add(borrower);
+  std::uint32_t sent = 0;
+  const auto send_and_hear = [&](std::uint32_t batches) {
+    for (std::uint32_t batch = 0; batch < batches; ++batch) {
+      const MutableBytes room = ring.room().first(kInBatch * kBytes);
+      for (std::size_t at = 0; at < room.size(); at += kBytes)
+        std::ranges::copy(packet_of(sent++, kBytes), &room[at]);
+      // However slow this machine is, the router must not pass for stopped.
+      drill::Doorbell(*board, 3).reset(emulator_time() + 1h);
+      venue.socket().send({1, address_of(kRouter, 1, true).plus(1), room, kBytes}, {},
+                          [&](int fd, const msghdr& message) { return borrower.send(fd, message, ring); });
+    }
+    const bool was_lent = ring.chunks() > 0 && borrower.holds(0);
+    std::uint32_t next = sent - batches * kInBatch;
+    for (const Heard& heard : router.hear(std::size_t{batches} * kInBatch))
+      EXPECT_TRUE(heard.bytes == packet_of(next++, kBytes)) << "packet " << next - 1;
+    EXPECT_EQ(next, sent);
+    return was_lent;
+  };
+  send_and_hear(1);  // It opens the line.
+  // Over a lap of the ring waits at once, and fits the router's socket.
+  EXPECT_TRUE(send_and_hear(100));
+  EXPECT_FALSE(borrower.holds(0) || borrower.holds(1));
 }
 
 class EitherForm : public LinkLayerTest, public testing::WithParamInterface<bool> {
