@@ -27,9 +27,11 @@ add_executable(packet_passes packet_passes.cpp)
 
 add_executable(roofline roofline.cpp)
 
+add_executable(lending lending.cpp)
+
 add_executable(wide_area match/wide_area.cpp)
 
-foreach(program IN ITEMS as_run_month clock_contest code_risk cold_cuts emulator_load full_logs incidents_month one_camera packet_passes roofline rtp_load rtp_show wide_area)
+foreach(program IN ITEMS as_run_month clock_contest code_risk cold_cuts emulator_load full_logs incidents_month lending one_camera packet_passes roofline rtp_load rtp_show wide_area)
   target_include_directories(${program} PRIVATE .)
   target_link_libraries(${program} PRIVATE sim CLI11::CLI11)
   target_compile_definitions(${program} PRIVATE FRAMELOCK_PROGRAM="$<TARGET_FILE:framelock>")

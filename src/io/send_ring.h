@@ -31,8 +31,8 @@ class SendRing final : public BatchRoom {
  public:
   static constexpr std::size_t kChunkBytes = 2 << 20;
   static constexpr std::size_t kMostChunks = 128;
-  /// To lend less costs more than to copy it.
-  static constexpr std::size_t kLeastLoanBytes = 12 << 10;
+  /// To lend less costs more than to copy it (bench/lending.cpp).
+  static constexpr std::size_t kLeastLoanBytes = 40 << 10;
 
   explicit SendRing(std::size_t most_chunks = kMostChunks) : most_chunks_(most_chunks) {}
   ~SendRing() override;
