@@ -2,7 +2,6 @@
 
 #include <immintrin.h>
 #include <isa-l/erasure_code.h>
-#include <isa-l/gf_vect_mul.h>
 
 #include <algorithm>
 
@@ -82,68 +81,10 @@ constexpr auto kernels_for(std::index_sequence<kRows...> /*rows*/) {
 }
 constexpr auto kKernels = kernels_for(std::make_index_sequence<8>());
 
-/// A coefficient's products with each low half of a byte, and then with each high half.
-constexpr std::size_t kTableBytes = 32;
-
-/// As `multiply_rows`, a line at a time. The last line overlaps the one before it.
-template <std::size_t kRows>
-[[gnu::target("avx2")]] void look_up_rows(const std::uint8_t* tables, std::size_t rows, std::size_t columns,
-                                          std::size_t first_row, const Operands& operands, std::size_t bytes,
-                                          const Operands& next) {
-  const __m256i half = _mm256_set1_epi8(0xf);
-  for (std::size_t step = 0; step < bytes; step += kCacheLine) {
-    const std::size_t at = std::min(step, bytes - kCacheLine);
-    __m256i sums[kRows][2]{};
-    const auto* table = reinterpret_cast<const __m128i*>(tables + first_row * kTableBytes);
-    for (std::size_t column = 0; column < columns; ++column, table += 2 * rows) {
-      const auto* source = reinterpret_cast<const __m256i*>(operands.sources[column] + at);
-      if (first_row == 0) __builtin_prefetch(next.sources[column] + at, 0, 2);
-      __m256i terms[]{_mm256_loadu_si256(source), _mm256_loadu_si256(source + 1)};
-#pragma GCC unroll 2
-      for (std::size_t side = 0; side < 2; ++side) {
-        const __m256i halves[]{_mm256_srli_epi64(terms[0], 4 * side) & half,
-                               _mm256_srli_epi64(terms[1], 4 * side) & half};
-#pragma GCC unroll 8
-        for (std::size_t row = 0; row < kRows; ++row) {
-          const __m256i products = _mm256_broadcastsi128_si256(_mm_loadu_si128(table + 2 * row + side));
-          sums[row][0] ^= _mm256_shuffle_epi8(products, halves[0]);
-          sums[row][1] ^= _mm256_shuffle_epi8(products, halves[1]);
-        }
-      }
-    }
-#pragma GCC unroll 8
-    for (std::size_t row = 0; row < kRows; ++row) {
-      auto* result = reinterpret_cast<__m256i*>(operands.results[first_row + row] + at);
-      _mm256_storeu_si256(result, sums[row][0]);
-      _mm256_storeu_si256(result + 1, sums[row][1]);
-      __builtin_prefetch(next.results[first_row + row] + at, 0, 2);
-    }
-  }
-}
-
-/// For symbols that are shorter than a line.
-void look_up_bytes(const std::uint8_t* table, std::size_t rows, std::size_t columns, const Operands& operands,
-                   std::size_t bytes) {
-  for (std::size_t row = 0; row < rows; ++row) std::fill_n(operands.results[row], bytes, 0);
-  for (const std::uint8_t* source : std::span(operands.sources).first(columns)) {
-    for (std::size_t row = 0; row < rows; ++row, table += kTableBytes) {
-      for (std::size_t at = 0; at < bytes; ++at)
-        operands.results[row][at] ^= table[source[at] & 0xf] ^ table[kTableBytes / 2 + (source[at] >> 4)];
-    }
-  }
-}
-
-template <std::size_t... kRows>
-constexpr auto look_ups_for(std::index_sequence<kRows...> /*rows*/) {
-  return std::array{&look_up_rows<kRows + 1>...};
-}
-constexpr auto kLookUps = look_ups_for(std::make_index_sequence<4>());
-
 }  // namespace
 
 GaloisMatrix::Engine GaloisMatrix::quickest_engine() {
-  if (__builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw")) return Engine::kGfni;
-  return __builtin_cpu_supports("avx2") ? Engine::kAvx2 : Engine::kIsal;
+  return __builtin_cpu_supports("gfni") && __builtin_cpu_supports("avx512bw") ? Engine::kGfni : Engine::kIsal;
 }
 
 // ISA-L only reads what it is given here as mutable.
@@ -156,13 +97,6 @@ GaloisMatrix::GaloisMatrix(Bytes coefficients, std::size_t columns, Engine engin
     for (std::size_t row = 0; row < rows_; ++row)
       std::ranges::transform(coefficients.subspan(row * columns, columns), &tables_[row * kGfniRowWords],
                              bit_matrix_of);
-  } else if (engine_ == Engine::kAvx2) {
-    // Column by column, in the order of their use.
-    auto* table = reinterpret_cast<std::uint8_t*>(tables_.data());
-    for (std::size_t column = 0; column < columns_; ++column) {
-      for (std::size_t row = 0; row < rows_; ++row, table += kTableBytes)
-        gf_vect_mul_init(coefficients[row * columns + column], table);
-    }
   } else {
     ec_init_tables(static_cast<int>(columns_), static_cast<int>(rows_),
                    const_cast<std::uint8_t*>(coefficients.data()),
@@ -175,15 +109,6 @@ void GaloisMatrix::multiply(const Operands& operands, std::size_t symbol_bytes, 
     for (std::size_t row = 0; row < rows_; row += kKernels.size()) {
       const auto kernel = kKernels[std::min(rows_ - row, kKernels.size()) - 1];
       kernel(tables_.data(), columns_, row, operands, symbol_bytes, next);
-    }
-    return;
-  }
-  if (engine_ == Engine::kAvx2) {
-    const auto* tables = reinterpret_cast<const std::uint8_t*>(tables_.data());
-    if (symbol_bytes < kCacheLine) return look_up_bytes(tables, rows_, columns_, operands, symbol_bytes);
-    for (std::size_t row = 0; row < rows_; row += kLookUps.size()) {
-      const auto kernel = kLookUps[std::min(rows_ - row, kLookUps.size()) - 1];
-      kernel(tables, rows_, columns_, row, operands, symbol_bytes, next);
     }
     return;
   }

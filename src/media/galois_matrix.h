@@ -12,9 +12,8 @@ namespace framelock {
 
 class GaloisMatrix {
  public:
-  /// All give the same bytes. ISA-L runs on any processor. But in Debian 12 it has no use of GFNI, and with
-  /// AVX2 it spends most of its time moving tables between the halves of registers.
-  enum class Engine : std::uint8_t { kIsal, kAvx2, kGfni };
+  /// Both give the same bytes. ISA-L runs on any processor, but in Debian 12 it has no use of GFNI.
+  enum class Engine : std::uint8_t { kIsal, kGfni };
   static Engine quickest_engine();
 
   static constexpr std::size_t kMostCoefficients = std::size_t{kMaxRows} * Shape::kMaxDataRows;
@@ -35,7 +34,7 @@ class GaloisMatrix {
   std::size_t rows_;
   std::size_t columns_;
   Engine engine_;
-  /// The coefficients as the engine takes them: four words each for ISA-L and AVX2, and one for GFNI.
+  /// The coefficients as the engine takes them: four words each for ISA-L, and one for GFNI.
   std::array<std::uint64_t, 4 * kMostCoefficients> tables_;
 };
 

@@ -90,8 +90,6 @@ RC_GTEST_PROP(GaloisMatrix, EveryEngineGivesTheSameBytesAndWritesNoOthers, (std:
     return results;
   };
   RC_ASSERT(product_by(GaloisMatrix::quickest_engine()) == product_by(GaloisMatrix::Engine::kIsal));
-  if (__builtin_cpu_supports("avx2"))
-    RC_ASSERT(product_by(GaloisMatrix::Engine::kAvx2) == product_by(GaloisMatrix::Engine::kIsal));
 }
 
 RC_GTEST_PROP(Erasure, AnyRowsOfEachBlockRebuildTheFrame, (std::uint64_t seed)) {
