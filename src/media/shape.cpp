@@ -10,11 +10,12 @@ std::uint32_t parts_of(std::size_t whole, std::size_t part) {
   return static_cast<std::uint32_t>((whole + part - 1) / part);
 }
 
+/// A table of 13 rows would often do, but twins cannot share that evenly.
 std::uint32_t blocks_for(std::uint32_t symbols, std::size_t symbol_bytes) {
   const std::uint32_t blocks = parts_of(symbols, Shape::kUsualDataRows);
   const std::size_t batch = std::min(kMaxBatchPackets, kMaxBatchBytes / (symbol_bytes + kPacketOverhead));
   if (blocks <= batch || symbols > Shape::kMaxDataRows * batch) return blocks;
-  return parts_of(symbols, parts_of(symbols, batch));
+  return parts_of(symbols, Shape::kMaxDataRows);
 }
 
 }  // namespace

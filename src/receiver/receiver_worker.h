@@ -111,8 +111,8 @@ class ReceiverWorker final : public MediaWorker {
   Feed* find_feed(Id flow) const;
   Duration window_of(const Feed& feed) const { return feed.window.at(kit_.rate, feed.next); }
   ShowTime hand_on_time(const Feed& feed) const;
-  /// How long its packets may wait to be read.
-  Duration patience_of(ShowTime now, const Feed& feed) const;
+  /// How long packets may wait to be read.
+  Duration find_patience(ShowTime now) const;
   /// The next frame, or null if it is not whole.
   GrainPtr next_picture(const Feed& feed);
   /// For the next frame. `picture` is null for a stand-in.
@@ -145,7 +145,7 @@ class ReceiverWorker final : public MediaWorker {
       in_order_;             ///< A picture comes before the data that depends on it.
   Duration longest_wait_{};  ///< From capture to handing on.
   Duration shortest_window_ = kMaxDelay;
-  Duration patience_{};  ///< The least of any feed.
+  Duration patience_{};
   Duration last_patience_{};
   FrameWindow window_;
   OutputMerger merger_;

@@ -7,6 +7,8 @@ namespace {
 
 /// The packet that vouches for a shorter run takes too much of the gain.
 constexpr std::size_t kLeastRun = 6;
+/// And a smaller frame's tables do.
+constexpr std::size_t kLeastSymbols = 100;
 /// Beyond so many times its data, a frame is opened, so that replays cannot fill the pool.
 constexpr std::size_t kMostCopies = 3;
 
@@ -21,7 +23,8 @@ PacketRun without_first(const PacketRun& run) {
 
 bool SealedShares::is_worth_keeping(const PacketRun& run) const {
   return run.size >= kLeastRun && run.path != kLan && run.header.scan == 0 &&
-         run.payload_bytes() == pool_->symbol_bytes();
+         run.payload_bytes() == pool_->symbol_bytes() &&
+         run.header.frame_bytes >= kLeastSymbols * run.payload_bytes();
 }
 
 Taken SealedShares::take(MonoTime now, const PacketRun& run, FrameWindow window, Id account) {
@@ -47,11 +50,13 @@ Taken SealedShares::take(MonoTime now, const PacketRun& run, FrameWindow window,
   };
   slot = merger_.find(header.flow, header.frame());
   if (slot == nullptr || slot->grain() || slot->version != header.version ||
-      slot->assembly->bytes() != header.frame_bytes || !decryptor_.is_authentic(run))
+      slot->assembly->bytes() != header.frame_bytes ||
+      (first.gained == 0 && !decryptor_.is_authentic(run[0])))
     return with_first(take_open(rest));
 
   Share& share = shares_[key];
   if (!share.store || !share.is_of(*slot)) {
+    discard(share);
     share = {sealed, header.version, header.frame_bytes, account, std::make_unique<Symbols>(pool_, account)};
     share.packets.reserve(slot->assembly->shape().symbols);
     share.rows.resize(slot->assembly->shape().blocks);
@@ -117,7 +122,7 @@ bool SealedShares::open_where(Id flow, FrameNumber frame, Share& share, const Is
 bool SealedShares::open_all(Id flow, FrameNumber frame, Share& share) {
   const bool is_made_whole =
       open_where(flow, frame, share, [](const Assembly&, std::uint32_t) { return true; });
-  share = {};
+  discard(share);
   return is_made_whole;
 }
 
@@ -152,7 +157,22 @@ std::vector<Rows> SealedShares::rows_come(Id flow, const FrameSlot& slot) const 
   return rows;
 }
 
+void SealedShares::discard(Share& share) {
+  counters_.add(Count::kCopies, share.packets.size());
+  share = {};
+}
+
+void SealedShares::forget(Id flow, FrameNumber frame) {
+  const auto found = shares_.find(key_for(flow, frame));
+  if (found == shares_.end()) return;
+  discard(found->second);
+  shares_.erase(found);
+}
+
 void SealedShares::keep_only(FrameWindow window) {
+  for (auto& [key, share] : shares_) {
+    if (!window.contains(key.first)) discard(share);
+  }
   erase_if(shares_, [&](const auto& share) { return !window.contains(share.first.first); });
 }
 

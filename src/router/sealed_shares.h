@@ -34,7 +34,7 @@ class SealedShares {
   /// For each block, the rows that have come, sealed or not.
   std::vector<Rows> rows_come(Id flow, const FrameSlot& slot) const;
 
-  void forget(Id flow, FrameNumber frame) { shares_.erase(key_for(flow, frame)); }
+  void forget(Id flow, FrameNumber frame);
   void keep_only(FrameWindow window);
 
  private:
@@ -67,6 +67,8 @@ class SealedShares {
   template <class IsWanted>
   bool open_where(Id flow, FrameNumber frame, Share& share, const IsWanted& is_wanted);
   bool open_all(Id flow, FrameNumber frame, Share& share);
+  /// What was never opened counts as surplus.
+  void discard(Share& share);
 
   Merger& merger_;
   std::shared_ptr<SymbolPool> pool_;
