@@ -147,6 +147,9 @@ The last column names what a later entry has replaced.
 | [half-the-cores](half-the-cores.md) | How far the cores came down, where the rest go, and why nodes kept their workers. | |
 | [encrypt-once](encrypt-once.md) | Routers that pass bodies on unopened were built, and took more cores. Rings, gathering and splice. | |
 | [goal](goal.md) | Why a burst and a router's death repeated frames: backlogs, the lead's margin, and strain. | |
+| [sealed-shares](sealed-shares.md) | Routers keep sealed what they do not air: a fifth of their cores, and how check 7 still bites. | |
+| [lending-pages](lending-pages.md) | A gateway's ring, MSG_ZEROCOPY and splice, and how a page is known to be free. | |
+| [fewer-sends-and-turns](fewer-sends-and-turns.md) | Rows that fit a batch, patient receivers, fewer workers, and a parity kernel that lost. | |
 | [roofline](roofline.md) | The least that a frame and Kestrel can cost, and what was tried on the gap. | |
 | [gateway-cores](gateway-cores.md) | A gateway's floor: GFNI, flat memory, and why neither stripes nor fuller batches were worth their risk. | |
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
