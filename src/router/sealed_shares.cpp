@@ -57,7 +57,8 @@ Taken SealedShares::take(MonoTime now, const PacketRun& run, FrameWindow window,
   Share& share = shares_[key];
   if (!share.store || !share.is_of(*slot)) {
     discard(share);
-    share = {sealed, header.version, header.frame_bytes, account, std::make_unique<Symbols>(pool_, account)};
+    share = {sealed, header.version, header.frame_bytes, account};
+    share.store = std::make_unique<Symbols>(pool_, account);
     share.packets.reserve(slot->assembly->shape().symbols);
     share.rows.resize(slot->assembly->shape().blocks);
   }

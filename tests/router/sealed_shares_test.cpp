@@ -30,7 +30,7 @@ class Sealing : public testing::Test {
     const GrainPtr picture = picture_of(venue_pool, bytes_of_version(version));
     SymbolTable table = picture->symbols;
     Symbols parity(venue_pool);
-    if (number >= kDataRows) add_parity(shape, Rows{1} << number, table, parity);
+    EXPECT_TRUE(number < kDataRows || add_parity(shape, Rows{1} << number, table, parity));
     PacketHeader header = PacketHeader::of(PacketKind::kSource, kCamera, kFrame);
     header.frame_bytes = picture->bytes;
     header.version = version;
