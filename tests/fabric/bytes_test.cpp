@@ -59,8 +59,8 @@ TEST(Bytes, ACopyHasItsFullParityWhetherOrNotAnotherHubGetsOneToo) {
   const auto parity_rows = [&](FrameNumber frame, std::size_t copies) {
     return (sent.at(id_of("v1/cam1")).at(frame) / copies - shape.symbols) / shape.blocks;
   };
-  EXPECT_EQ(parity_rows(zero + 10, 2), 12);
-  EXPECT_EQ(parity_rows(zero + 90, 1), 12);
+  EXPECT_EQ(parity_rows(zero + 10, 2), 13);
+  EXPECT_EQ(parity_rows(zero + 90, 1), 13);
 }
 
 const NodeConfig& first_replica(const Show& show, std::string_view name) {
@@ -86,7 +86,7 @@ TEST(Bytes, TheReplicaThatSendsFirstIsDealtOnlyData) {
     return true;
   });
   fabric.finish();
-  EXPECT_EQ(count_rows(rows & first_rows(shape.data_rows)), 8);
+  EXPECT_EQ(count_rows(rows & first_rows(shape.data_rows)), 9);
   EXPECT_EQ(rows & ~first_rows(shape.data_rows), 0);
 }
 

@@ -122,8 +122,8 @@ TEST(Protection, WholeCopiesComeWithALittleParityForTheirHoles) {
 }
 
 TEST(Protection, AFullRateCameraCostsTwiceItsBytesAndLessUnderCongestion) {
-  EXPECT_NEAR(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer)), 2.02, 0.01);
-  EXPECT_NEAR(bytes_ratio(route_of(4, 1, Cover::kAnyPath)), 2.02, 0.01);
+  EXPECT_NEAR(bytes_ratio(route_of(4, 3, Cover::kAnyPathOrPeer)), 2.01, 0.01);
+  EXPECT_NEAR(bytes_ratio(route_of(4, 1, Cover::kAnyPath)), 2.01, 0.01);
   EXPECT_LT(bytes_ratio(route_of(4, 3, Cover::kLossOnly)), 1.4);
   EXPECT_EQ(bytes_ratio({.lanes = {{Id{1}, kLan}}}), 1);
   EXPECT_EQ(bytes_ratio({}), 0);
@@ -200,7 +200,7 @@ TEST(Protection, APathsLanesTakeTurnsInWholeRows) {
     EXPECT_EQ(group.indexes, kFullRate.indexes(kFullRate.row_of(group.indexes.front())));
     packets += group.indexes.size();
   }
-  EXPECT_EQ(packets, 1093);
+  EXPECT_EQ(packets, 1087);
   // The short rows of a small frame still fill a batch.
   const Shape small(100'000, kSymbolBytes);
   EXPECT_EQ(
@@ -236,32 +236,60 @@ RC_GTEST_PROP(Batches, LeaveEachPathsPacketsInTheOrderOfTheTable, (std::uint32_t
 TEST(Batches, AreFullWhereOneLaneHasAPathToItself) {
   const auto groups =
       interleave(allot_rows(route_of(4, 1, Cover::kAnyPath), kFullRate, 0), kFullRate, kSymbolBytes);
-  EXPECT_EQ(groups.size(), 28);
+  EXPECT_EQ(groups.size(), 26);
   for (const SymbolGroup& group : groups)
     EXPECT_LE(group.indexes.size(), Encryptor::batch_packets(kSymbolBytes));
 }
 
+TEST(Batches, TakeAWholeRowOfAFrameThatIsALittleTooLargeForTwelve) {
+  for (std::size_t symbols = 500; symbols <= 585; ++symbols) {
+    const Shape shape(symbols * kSymbolBytes, kSymbolBytes);
+    const auto groups =
+        interleave(allot_rows(route_of(4, 3, Cover::kAnyPathOrPeer), shape, 0), shape, kSymbolBytes);
+    EXPECT_EQ(groups.size(), symbols <= 540 ? 24 : 26) << symbols;
+    for (const SymbolGroup& group : groups)
+      ASSERT_LE(group.indexes.size(), Encryptor::batch_packets(kSymbolBytes));
+  }
+}
+
+/// By router, in two hubs whose first replicas are 2 and 13.
+std::map<Id, Rows> rows_held_in_two_hubs(const Shape& shape, std::uint64_t turn) {
+  std::vector<RowShare> shares;
+  RowTrade trade;
+  for (const Id first : {Id{2}, Id{13}}) {
+    Route route = route_of(4, 3, Cover::kAnyPathOrPeer);
+    for (Lane& lane : route.lanes) lane.peer = Id(static_cast<int>(lane.peer) + (first == Id{2} ? 0 : 10));
+    route.first_replica = first;
+    const auto copy = allot_rows(route, shape, turn);
+    trade.add_copy(copy, first);
+    shares.insert(shares.end(), copy.begin(), copy.end());
+  }
+  std::map<Id, Rows> held;
+  for (const SymbolGroup& group : interleave(shares, shape, kSymbolBytes, trade)) {
+    for (const Lane& lane : group.lanes) held[lane.peer] |= shape.row_of(group.indexes.front());
+  }
+  return held;
+}
+
 TEST(RowTrade, GivesTheFirstReplicaOfEachHubOnlyData) {
   for (std::uint64_t turn = 0; turn < 12; ++turn) {
-    std::vector<RowShare> shares;
-    RowTrade trade;
-    for (const Id first : {Id{2}, Id{13}}) {
-      Route route = route_of(4, 3, Cover::kAnyPathOrPeer);
-      for (Lane& lane : route.lanes) lane.peer = Id(static_cast<int>(lane.peer) + (first == Id{2} ? 0 : 10));
-      route.first_replica = first;
-      const auto copy = allot_rows(route, kFullRate, turn);
-      trade.add_copy(copy, first);
-      shares.insert(shares.end(), copy.begin(), copy.end());
-    }
-    std::map<Id, Rows> held;
-    for (const SymbolGroup& group : interleave(shares, kFullRate, kSymbolBytes, trade)) {
-      for (const Lane& lane : group.lanes) held[lane.peer] |= kFullRate.row_of(group.indexes.front());
-    }
+    const auto held = rows_held_in_two_hubs({540 * kSymbolBytes, kSymbolBytes}, turn);
     ASSERT_EQ(held.size(), 6);
     for (const auto& [peer, rows] : held) {
       EXPECT_EQ(count_rows(rows), 8);
       EXPECT_EQ(count_rows(rows & first_rows(12)), peer == Id{2} || peer == Id{13} ? 8 : 2);
     }
+  }
+}
+
+TEST(RowTrade, DoesSoInATableOfThirteenRowsToo) {
+  for (std::uint64_t turn = 0; turn < 12; ++turn) {
+    const auto held = rows_held_in_two_hubs(kFullRate, turn);
+    for (const Id first : {Id{2}, Id{13}}) {
+      EXPECT_GE(count_rows(held.at(first)), 8);
+      EXPECT_EQ(held.at(first) & ~first_rows(13), 0);
+    }
+    for (const auto& [peer, rows] : held) EXPECT_LE(count_rows(rows), 9);
   }
 }
 

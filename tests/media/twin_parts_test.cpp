@@ -46,9 +46,9 @@ RC_GTEST_PROP(TwinParts, OutliveEitherTwinOrAnyPathOrRouter, (std::uint32_t turn
 }
 
 TEST(TwinParts, AreEachAThirdMoreThanAFullRateFrame) {
-  ASSERT_EQ(kFullRate.data_rows, 12);
+  ASSERT_EQ(kFullRate.data_rows, 13);
   for (const Part part : {Part::kEvenRows, Part::kOddRows})
-    EXPECT_EQ(count_rows(rows_of(allot_rows(route_for(part), kFullRate, 0))), 16);
+    EXPECT_EQ(count_rows(rows_of(allot_rows(route_for(part), kFullRate, 0))), 17);
 }
 
 TEST(TwinParts, CostNoMoreThanOneGatewayWhenThePathsAreFull) {

@@ -77,8 +77,8 @@ TEST(Bandwidth, ACodeCostsTwoCopiesOnFourPathsAndMoreOnTwo) {
     const ShowPtr show = parse_show(small_show() + fmt::format("[network]\npaths = {}", paths));
     return peak_bandwidth(*show).at(id_of("v1")).out_mbps / 4 / kOneCopyMbps;
   };
-  EXPECT_NEAR(copies(4), 2.02, 0.01);
-  EXPECT_NEAR(copies(2), 2.68, 0.01);
+  EXPECT_NEAR(copies(4), 2.01, 0.01);
+  EXPECT_NEAR(copies(2), 2.62, 0.01);
 }
 
 TEST(Bandwidth, CountsOnlyThePathsThatAreInTime) {
@@ -87,8 +87,8 @@ TEST(Bandwidth, CountsOnlyThePathsThatAreInTime) {
         small_show() + fmt::format("delay_ms = {}\n[network]\ndelay_ms = [50, 60, 70, 80]", delay_ms));
     return peak_bandwidth(*show).at(id_of("v1")).out_mbps / 4 / kOneCopyMbps;
   };
-  EXPECT_NEAR(copies(120), 2.02, 0.01);
-  EXPECT_NEAR(copies(85), 2.68, 0.01);
+  EXPECT_NEAR(copies(120), 2.01, 0.01);
+  EXPECT_NEAR(copies(85), 2.62, 0.01);
 }
 
 TEST(Findings, ASoundShowHasNone) {

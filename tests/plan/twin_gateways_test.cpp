@@ -56,7 +56,7 @@ TEST(TwinGatewayFile, CheckSaysWhatIsStillASinglePoint) {
 
 TEST(TwinGatewayFile, CheckCountsAThirdMoreBytes) {
   const auto sites = peak_bandwidth(*parse_show(with_v1(kTwins)));
-  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps / sites.at(id_of("v2")).out_mbps, 1.35, 0.02);
+  EXPECT_NEAR(sites.at(id_of("v1")).out_mbps / sites.at(id_of("v2")).out_mbps, 1.31, 0.02);
 }
 
 }  // namespace
