@@ -10,7 +10,8 @@
 namespace framelock::rtp {
 namespace {
 
-constexpr Duration kSavePeriod = 1min;
+/// After an address.
+constexpr std::string_view kPassesForClosed = "!";
 
 std::string place_of(const RtpInput& input) {
   return fmt::format("{}@{}", input.listen.to_string(), input.connected_at.time_since_epoch().count());
@@ -20,30 +21,28 @@ std::string place_of(const RtpInput& input) {
 
 Holders::Holders(std::filesystem::path file) : file_(std::move(file)) {
   if (file_.empty()) return;
-  std::error_code missing;
-  const auto saved = std::filesystem::last_write_time(file_, missing);
-  follows_restart_ = !missing && saved > std::chrono::file_clock::now() - kLongestRestart;
   std::ifstream lines(file_);
   std::uint32_t flow = 0;
   for (std::string place, text; lines >> flow >> place >> text;) {
-    holders_[Id{flow}].first = place;
-    if (const auto from = Address::parse(text)) holders_[Id{flow}].second.insert(*from);
+    auto& [noted_place, holder] = holders_[Id{flow}];
+    noted_place = place;
+    holder.pass_for_closed = text.ends_with(kPassesForClosed);
+    if (const auto from = Address::parse(text.substr(0, text.find(kPassesForClosed))))
+      holder.addresses.insert(*from);
   }
 }
 
-std::set<Address> Holders::of(Id flow, const RtpInput& input) const {
+HoldersPorts Holders::of(Id flow, const RtpInput& input) const {
   const std::scoped_lock lock(mutex_);
   const auto found = holders_.find(flow);
   return found != holders_.end() && found->second.first == place_of(input) ? found->second.second
-                                                                           : std::set<Address>();
+                                                                           : HoldersPorts();
 }
 
-void Holders::note(Id flow, const RtpInput& input, const std::set<Address>& holder) {
+void Holders::note(Id flow, const RtpInput& input, const HoldersPorts& holder) {
   const std::pair noted(place_of(input), holder);
   const std::scoped_lock lock(mutex_);
-  const auto now = std::chrono::steady_clock::now();
-  if ((std::exchange(holders_[flow], noted) == noted && now < next_save_) || file_.empty()) return;
-  next_save_ = now + kSavePeriod;
+  if (std::exchange(holders_[flow], noted) == noted || file_.empty()) return;
   saver_.save("Which senders hold the inputs", [this] { save(); });
 }
 
@@ -52,8 +51,10 @@ void Holders::save() const {
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [flow, noted] : holders_) {
-      for (const Address& from : noted.second)
-        text += fmt::format("{} {} {}\n", static_cast<std::uint32_t>(flow), noted.first, from.to_string());
+      for (const Address& from : noted.second.addresses) {
+        text += fmt::format("{} {} {}{}\n", static_cast<std::uint32_t>(flow), noted.first, from.to_string(),
+                            noted.second.pass_for_closed ? kPassesForClosed : "");
+      }
     }
   }
   write_private_file(file_, text);

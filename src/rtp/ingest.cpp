@@ -116,7 +116,7 @@ class Reader final : public ServiceLoop {
         stream.input.emplace(
             camera, key.second, setting, show().rate,
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing);
-        stream.input->expect(holders_->of(flow_of(key), setting), holders_->follows_restart());
+        stream.input->expect(holders_->of(flow_of(key), setting));
         if (key.second == Use::kPicture) {
           stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
           stream.input->keep_packets_in(intake_.pool());
@@ -128,7 +128,7 @@ class Reader final : public ServiceLoop {
           stream.legs.at(leg).socket.reset();
       }
       stream.input->change(camera, setting);
-      stream.input->check_ports_with(port_check(key, stream));
+      check_ports(key, stream);
       if (key.second != Use::kProxy) stream.input->set_delay(shortest_delay());
       stream.input->set_room(room_);
       if (key.second == Use::kData) stream.pairing->goes_with(key.first, picture_lead(key.first));
@@ -141,17 +141,25 @@ class Reader final : public ServiceLoop {
     }
   }
 
-  /// None for data, since a cue cannot wait for the answer, nor for what the gateway's own sidecar sends.
-  Input::PortCheck port_check(Key key, Stream& stream) const {
+  /// Not for data, since a cue cannot wait for the answer, nor for what the gateway's own sidecar sends.
+  void check_ports(Key key, Stream& stream) const {
     const Camera* const camera =
         lookup(show().cameras, key.second == Use::kSound ? show().sounds.at(key.first).camera : key.first);
     const auto* const source = camera != nullptr ? std::get_if<RtpSource>(&camera->source) : nullptr;
-    if (key.second == Use::kData || (source != nullptr && source->srt)) return {};
-    return [this, &stream](std::size_t leg, const Address& port) {
+    if (key.second == Use::kData || (source != nullptr && source->srt))
+      return stream.input->check_ports_with({});
+    const auto is_closed = [this, &stream](std::size_t leg, const Address& port) {
       Leg& asker = stream.legs.at(leg);
       return asker.socket && asker.probe.is_closed(clock().now(), port, stream.input->setting().on_leg(leg),
                                                    *asker.socket, *port_answers_);
     };
+    const auto passes_for_closed = [this, &stream](std::size_t leg, const Address& port) {
+      Leg& asker = stream.legs.at(leg);
+      return asker.socket &&
+             asker.probe.passes_for_closed(clock().now(), arrival_, port, stream.input->setting().on_leg(leg),
+                                           *asker.socket);
+    };
+    stream.input->check_ports_with(is_closed, passes_for_closed);
   }
 
   void open(Stream& stream, std::size_t index) {
@@ -263,7 +271,7 @@ class Reader final : public ServiceLoop {
   void on_status(MonoTime now, Status& status) override {
     for (auto& [key, stream] : streams_) {
       const std::string camera = name_of(key);
-      if (const auto holder = stream.input->holder(); !holder.empty())
+      if (const auto holder = stream.input->holder(); !holder.addresses.empty())
         holders_->note(flow_of(key), stream.input->setting(), holder);
       std::uint32_t drops = 0;
       const UdpSocket* working = nullptr;

@@ -287,29 +287,31 @@ bool Input::is_h264() const {
   return video != nullptr && video->encoding == Encoding::kH264;
 }
 
-std::set<Address> Input::holder() const {
+HoldersPorts Input::holder() const {
   const std::optional<Sender>& holder = lock_.holder();
   if (!holder) return {};
   std::set<Address> addresses{holder->address};
   for (const auto& from : holders_addresses()) {
     if (from) addresses.insert(*from);
   }
-  return addresses;
+  return {addresses, closed_proves_nothing_};
 }
 
 std::optional<Duration> Input::wait_for_expected(const Address& name) const {
   if (std::ranges::none_of(expected_, [&](const Address& from) { return lock_.listens_to(from); })) return 0s;
   std::optional<Duration> wait;
-  if (!follows_restart_) wait = 1s;
   for (const Address& from : expected_) {
     for (std::size_t leg = 0; leg < setting_.legs(); ++leg) {
       const Address expected = merger_ ? merger_->name_of(leg, from) : from;
       if (name == expected) return 0s;
       // Another port on its machine may well be the same encoder, which has restarted too.
       if (name.ip != expected.ip || wait == SenderLock::kStopped) continue;
-      const bool may_have_paused =
-          is_port_closed_ && now_ >= *first_claimed_at_ + SenderLock::kStopped && !is_port_closed_(leg, from);
-      wait = may_have_paused ? SenderLock::kLongestPause : SenderLock::kStopped;
+      if (!is_port_closed_ || now_ < *first_claimed_at_ + SenderLock::kStopped ||
+          is_proved_closed(leg, from)) {
+        wait = SenderLock::kStopped;
+      } else if (setting_.sender) {
+        wait = SenderLock::kLongestPause;
+      }
     }
   }
   // Data may come too seldom to wait for.
@@ -326,16 +328,39 @@ bool Input::claim(const Sender& sender) {
       (now_ < stranger_at_ + kAlarmHold ||
        (use_ != Use::kData && now_ < *first_claimed_at_ + SenderLock::kStopped)))
     return false;
-  expected_.clear();
+  const bool was_known = lock_.holder() ? lock_.holder()->address == sender.address
+                                        : std::exchange(expected_, {}).contains(sender.address);
   if (!is_port_closed_) return lock_.deliver(now_, sender);
-  return lock_.deliver(now_, sender, [&] {
-    const LegAddresses ports = holders_addresses();
-    for (std::size_t leg = 0; leg < ports.size(); ++leg) {
-      if (ports.at(leg) && is_port_closed_(leg, *ports.at(leg))) return true;
-    }
+  const bool holds = lock_.deliver(now_, sender, [&] {
+    if (has_holder_gone()) return true;
     kept_out_ = {sender, now_};
     return false;
   });
+  if (!holds) return false;
+  closed_proves_nothing_ = closed_proves_nothing_ && was_known;
+  try_holders_ports();
+  return true;
+}
+
+bool Input::is_proved_closed(std::size_t leg, const Address& port) const {
+  return !closed_proves_nothing_ && is_port_closed_(leg, port);
+}
+
+bool Input::has_holder_gone() const {
+  const LegAddresses ports = holders_addresses();
+  for (std::size_t leg = 0; leg < ports.size(); ++leg) {
+    if (ports.at(leg) && is_proved_closed(leg, *ports.at(leg))) return true;
+  }
+  return false;
+}
+
+/// A leg that is silent may well have been closed.
+void Input::try_holders_ports() {
+  const LegAddresses ports = holders_addresses();
+  for (std::size_t leg = 0; passes_for_closed_ && !closed_proves_nothing_ && leg < ports.size(); ++leg) {
+    const bool is_sending = !merger_ || now_ < leg_heard_at_.at(leg) + own_period();
+    if (ports.at(leg) && is_sending) closed_proves_nothing_ = passes_for_closed_(leg, *ports.at(leg));
+  }
 }
 
 void Input::drop(const Sender& sender, std::string_view cause, int frames) {

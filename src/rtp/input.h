@@ -19,7 +19,7 @@ class Input final : Feed::Owner {
   using Sink = std::function<void(const Picture&)>;
   /// Stands in for Intake::begin_slices.
   using Slicer = std::function<SliceSink(FrameNumber frame, Duration latency, std::size_t bytes)>;
-  /// Stands in for PortProbe::is_closed.
+  /// Stands in for PortProbe::is_closed, or for PortProbe::passes_for_closed.
   using PortCheck = std::function<bool(std::size_t leg, const Address& port)>;
 
   /// `camera` is the name in its alarms and metrics, which for sound and data is their own.
@@ -45,17 +45,18 @@ class Input final : Feed::Owner {
   void change(std::string camera, RtpInput setting);
   void offer_slices_to(Slicer slicer) { slicer_ = std::move(slicer); }
   /// Without one, a sender that has stopped is taken to have closed its port.
-  void check_ports_with(PortCheck check) { is_port_closed_ = std::move(check); }
+  void check_ports_with(PortCheck is_closed, PortCheck passes_for_closed = {}) {
+    is_port_closed_ = std::move(is_closed);
+    passes_for_closed_ = std::move(passes_for_closed);
+  }
   /// As in PayloadStore. Call it before the first packet.
   void keep_packets_in(std::shared_ptr<SymbolPool> pool) { pool_ = std::move(pool); }
-  /// That sender held it when the gateway last ran, so any other waits a while for it. After a mere restart,
-  /// another machine stays barred.
-  void expect(std::set<Address> holder, bool follows_restart = false) {
-    expected_ = std::move(holder);
-    follows_restart_ = follows_restart;
+  /// That sender held it when the gateway last ran, and keeps it as if the gateway had never stopped.
+  void expect(HoldersPorts holder) {
+    expected_ = std::move(holder.addresses);
+    closed_proves_nothing_ = holder.pass_for_closed;
   }
-  /// The addresses by which it is known, on either leg.
-  std::set<Address> holder() const;
+  HoldersPorts holder() const;
   const RtpInput& setting() const { return setting_; }
   /// The shortest delay of the productions that may use it. Frames that are older when they come cannot air.
   void set_delay(Duration delay) { delay_ = delay; }
@@ -107,6 +108,9 @@ class Input final : Feed::Owner {
   Duration own_period() const { return rate_.period() * (setting_.is_half_rate ? 2 : 1); }
   /// Empty if that sender is barred.
   std::optional<Duration> wait_for_expected(const Address& name) const;
+  bool is_proved_closed(std::size_t leg, const Address& port) const;
+  bool has_holder_gone() const;
+  void try_holders_ports();
   void take(const Sender& sender, const Packet& packet);
   MonoTime due(const Sender& sender, const Feed& feed) const;
   Feed& feed_of(const Sender& sender, const Packet& packet);
@@ -128,10 +132,11 @@ class Input final : Feed::Owner {
   std::shared_ptr<Pairing> pairing_;
   Slicer slicer_;
   PortCheck is_port_closed_;
+  PortCheck passes_for_closed_;
   std::shared_ptr<SymbolPool> pool_;
   SenderLock lock_;
   std::set<Address> expected_;
-  bool follows_restart_ = false;
+  bool closed_proves_nothing_ = false;                   ///< Of the holder, or of the one that is expected.
   std::optional<std::pair<Sender, MonoTime>> kept_out_;  ///< The last that gave way to a silent one.
   std::optional<MonoTime> first_claimed_at_;
   std::optional<LegMerger> merger_;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "io/interfaces.h"
+#include "rtp/sender_lock.h"
 #include "show/address_kind.h"
 
 namespace framelock::rtp {
@@ -54,46 +55,70 @@ bool PortAnswers::may_be_spent(MonoTime now, const Address& port) {
 }
 
 bool PortProbe::is_closed(MonoTime now, const Address& port, const RtpInput& input, const UdpSocket& socket,
-                          PortAnswers& answers) try {
-  constexpr Duration kAskEvery = 100ms;
+                          PortAnswers& answers) {
+  // Often, since whatever else draws ICMP from that machine competes for its one answer a second.
+  constexpr Duration kAskEvery = 10ms;
   if (answers.may_be_spent(now, port)) return true;
   hear(now, socket, answers);
-  if (std::exchange(port_, port) != port) end(socket);
-  if (is_closed_ || (asked_at_ && now < *asked_at_ + kAskEvery)) return is_closed_;
-  if (!asked_at_ && !gets_answers(input.listen))
+  const Question* question = lookup(questions_, port);
+  if (question == nullptr || (question->closed_at == kNever && now >= question->asked_at + kAskEvery)) {
+    ask(now, port, false, input, socket);
+    hear(now, socket, answers);
+    question = lookup(questions_, port);
+  }
+  return question != nullptr && question->closed_at != kNever;
+}
+
+bool PortProbe::passes_for_closed(MonoTime now, MonoTime arrival, const Address& port, const RtpInput& input,
+                                  const UdpSocket& socket) {
+  constexpr Duration kLongestGap = 1min;
+  // The last frames of an encoder that has just ended may come behind the answer.
+  constexpr Duration kStragglers = 50ms;
+  if (trial_.port != port) trial_ = {port, arrival, now};
+  const bool has_paused = arrival - std::exchange(trial_.last_frame, arrival) >= SenderLock::kStopped;
+  Question* const question = lookup(questions_, port);
+  if (question != nullptr && question->closed_at != kNever) {
+    if (!has_paused) return arrival > question->closed_at + kStragglers;
+    // It may have been closed, and opened again.
+    question->closed_at = kNever;
+    trial_ = {port, arrival, now};
+  }
+  if (now < trial_.next) return false;
+  trial_.next = now + std::exchange(trial_.gap, std::min(2 * trial_.gap, kLongestGap));
+  ask(now, port, true, input, socket);
+  return false;
+}
+
+void PortProbe::ask(MonoTime now, const Address& port, bool is_trial, const RtpInput& input,
+                    const UdpSocket& socket) try {
+  if (questions_.empty() && !gets_answers(input.listen))
     own_socket_.emplace(Address{.v6 = port.v6}, UdpOptions{.interface = input.interface});
   const UdpSocket& asker = own_socket_ ? *own_socket_ : socket;
-  asked_at_ = now;
+  questions_[port] = {now, is_trial};
   keep_errors(asker, 1);
   const sockaddr_storage address = to_sockaddr(port);
   sendto(asker.fd(), "", 0, MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address), sizeof address);
-  hear(now, socket, answers);
-  return is_closed_;
 } catch (const std::system_error&) {
-  return false;
+  questions_.erase(port);
 }
 
 void PortProbe::hear(MonoTime now, const UdpSocket& socket, PortAnswers& answers) {
   constexpr Duration kAnswerLife = 1s;
-  if (!asked_at_) return;
-  if (now > *asked_at_ + kAnswerLife) return end(socket);
+  if (questions_.empty()) return;
+  std::erase_if(questions_, [&](const auto& entry) { return now > entry.second.asked_at + kAnswerLife; });
   for (;;) {
     sockaddr_storage asked{};
     alignas(cmsghdr) std::array<char, 256> control{};
     msghdr message{&asked, sizeof asked, nullptr, 0, control.data(), control.size()};
-    if (recvmsg((own_socket_ ? *own_socket_ : socket).fd(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0)
-      return;
-    if (is_closed_ || from_sockaddr(asked) != port_ || !is_refusal(message)) continue;
-    is_closed_ = true;
-    answers.note_closed(now, port_);
+    if (recvmsg((own_socket_ ? *own_socket_ : socket).fd(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) break;
+    Question* const question = lookup(questions_, from_sockaddr(asked));
+    if (question == nullptr || question->closed_at != kNever || !is_refusal(message)) continue;
+    question->closed_at = now;
+    if (!question->is_trial) answers.note_closed(now, from_sockaddr(asked));
   }
-}
-
-void PortProbe::end(const UdpSocket& socket) {
+  if (!questions_.empty()) return;
   keep_errors(socket, 0);
   own_socket_.reset();
-  asked_at_.reset();
-  is_closed_ = false;
 }
 
 }  // namespace framelock::rtp

@@ -1,6 +1,7 @@
 // Asks an encoder's machine whether the port that it was sending from has been closed.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -31,16 +32,32 @@ class PortProbe {
   /// Never waits, so call it again for the answer. `socket` is the input's.
   bool is_closed(MonoTime now, const Address& port, const RtpInput& input, const UdpSocket& socket,
                  PortAnswers& answers);
+  /// Call it for each frame from that port, with its arrival. It asks now and then, and is true if the port
+  /// was called closed and has gone on sending. A socket that is connected to a group is one such.
+  bool passes_for_closed(MonoTime now, MonoTime arrival, const Address& port, const RtpInput& input,
+                         const UdpSocket& socket);
   /// Call it before each read of the input's socket, which an answer leaves readable.
   void hear(MonoTime now, const UdpSocket& socket, PortAnswers& answers);
 
  private:
-  void end(const UdpSocket& socket);
+  struct Question {
+    MonoTime asked_at;
+    bool is_trial = false;  ///< The port was sending.
+    MonoTime closed_at = kNever;
+  };
+  /// Of the port that is sending. It never ends, since a machine that is short of answers gives none.
+  struct Trial {
+    Address port;
+    MonoTime last_frame;
+    MonoTime next;
+    Duration gap = 100ms;
+  };
+
+  void ask(MonoTime now, const Address& port, bool is_trial, const RtpInput& input, const UdpSocket& socket);
 
   std::optional<UdpSocket> own_socket_;  ///< If the input's would get no answer.
-  Address port_;
-  std::optional<MonoTime> asked_at_;
-  bool is_closed_ = false;
+  std::map<Address, Question> questions_;
+  Trial trial_;
 };
 
 }  // namespace framelock::rtp

@@ -104,7 +104,8 @@ bool SenderLock::may_take_over(MonoTime now, const Sender& sender,
   const Duration silence = now - delivered_at_;
   if (sender.address == holder_->address) return silence >= missed;
   if (silence < std::max(missed, kStopped)) return false;
-  return !is_gone || open_for_ > 0 || may_have_paused(now, sender) || silence >= kLongestPause || is_gone();
+  if (named_ && silence >= kLongestPause) return true;
+  return !is_gone || open_for_ > 0 || may_have_paused(now, sender) || is_gone();
 }
 
 bool SenderLock::may_have_paused(MonoTime now, const Sender& sender) const {

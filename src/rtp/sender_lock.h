@@ -4,7 +4,8 @@
 //  1. The first sender to deliver holds the input, however long it then falls silent.
 //  2. A sender that is heard beside the holder never gets it, and nor does another machine.
 //  3. Any other sender on the holder's machine is taken for the holder, restarted. It gets the input once the
-//     holder has stopped delivering, and its port is closed. One that may be open is given kLongestPause.
+//     holder has stopped delivering, and its port is closed. If the engineer has named that machine, a
+//     port that may be open is given only kLongestPause.
 //  4. If the old holder soon proves to have only paused, it gets the input back.
 //  5. The engineer may name a machine, or a port on it. Nobody else is then listened to.
 //  6. A control system's connection sets rule 2 aside, unless the holder then goes on delivering.
@@ -13,6 +14,7 @@
 #include <boost/circular_buffer.hpp>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "time/time.h"
 #include "wire/address.h"
@@ -25,6 +27,14 @@ struct Sender {
   std::uint32_t ssrc = 0;
 
   auto operator<=>(const Sender&) const = default;
+};
+
+/// Where the holder of an input sends from, on either leg.
+struct HoldersPorts {
+  std::set<Address> addresses;
+  bool pass_for_closed = false;  ///< One was called closed while it sent, so that answer proves nothing.
+
+  bool operator==(const HoldersPorts&) const = default;
 };
 
 /// Whether a `sender` setting lets packets from there in. A port of 0 stands for any.

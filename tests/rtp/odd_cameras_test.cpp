@@ -88,7 +88,7 @@ TEST(Senders, AStrayStaysOffAirUntilTheEngineerAsksAsTheAlarmSays) {
 
 TEST(Senders, AStrayGainsNothingByTheGatewaysRestart) {
   const std::filesystem::path file = testing::TempDir() + "holders-" + std::to_string(getpid());
-  Holders(file).note(id_of("v1/cam1"), {}, {kEncoder});
+  Holders(file).note(id_of("v1/cam1"), {}, {{kEncoder}});
   const auto holder = Holders(file).of(id_of("v1/cam1"), {});
   std::filesystem::remove(file);
   for (const Address& stray : {kOtherPort, kOtherMachine}) {
@@ -102,38 +102,75 @@ TEST(Senders, AStrayGainsNothingByTheGatewaysRestart) {
   }
 }
 
-TEST(Senders, ANewPortWaitsUntilTheOldIsClosedOrTenSecondsHavePassed) {
+TEST(Senders, ANewPortWaitsUntilTheOldIsClosedOrForTenSecondsIfItsMachineIsNamed) {
   for (const bool has_restarted : {false, true}) {
-    for (const bool is_closed : {false, true}) {
+    for (const auto& [is_closed, is_named, frames] :
+         {std::tuple(true, false, 12), {true, true, 12}, {false, true, 499}, {false, false, 3000}}) {
       Venue venue(kRaw);
+      if (is_named) venue.reload([](RtpInput& setting) { setting.sender = Address::parse_ip("10.0.0.1"); });
       venue.input.check_ports_with(
-          [&](std::size_t, const Address& port) { return port == kEncoder && is_closed; });
-      has_restarted ? venue.input.expect({kEncoder}, true)
+          [closed = is_closed](std::size_t, const Address& port) { return port == kEncoder && closed; });
+      has_restarted ? venue.input.expect({{kEncoder}})
                     : venue.receive(kToday - 1, frame_of(kRaw, kToday - 1));
-      for (FrameNumber frame = kToday; frame < kToday + 520; ++frame) {
+      for (FrameNumber frame = kToday; frame < kToday + 3000; ++frame) {
         venue.receive(frame, frame_of(kRaw, frame), kOtherPort);
         if (frame == kToday + 100) {
           EXPECT_EQ(venue.alarms().empty(), is_closed);
         }
       }
-      EXPECT_NEAR(missing(venue, kToday, kToday + 520), is_closed ? 12 : 499, 1);
-      EXPECT_THAT(venue.alarms(), IsEmpty());
+      EXPECT_NEAR(missing(venue, kToday, kToday + 3000), frames, 1);
+      EXPECT_EQ(venue.alarms().empty(), is_closed || is_named);
     }
   }
 }
 
-TEST(Senders, KnownBugAStrayNeverAirsInALongPause) {
+TEST(Senders, AStrayNeverAirsInALongPause) {
   Venue venue(kRaw);
   venue.input.check_ports_with([](std::size_t, const Address&) { return false; });
   venue.receive(kToday, frame_of(kRaw, kToday));
   venue.receive(kToday + 600, frame_of(kRaw, kToday + 600), kOtherPort);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(venue.pictures.size(), 1U), "pictures");
+  EXPECT_EQ(venue.pictures.size(), 1U);
+}
+
+TEST(Senders, AStrayNeverAirsInThePauseOfAPortThatPassesForClosedEvenAfterTheGatewaysRestart) {
+  const auto always = [](std::size_t, const Address&) { return true; };
+  const auto keeps_a_stray_out = [&](Venue& venue) {
+    for (FrameNumber frame = kToday; frame < kToday + 600; ++frame)
+      venue.receive(frame, frame_of(kRaw, frame), kOtherPort);
+    EXPECT_EQ(missing(venue, kToday, kToday + 600), 600);
+    EXPECT_THAT(venue.alarms(), testing::Contains(HasSubstr(R"(set sender = "10.0.0.1:4002")")));
+    venue.receive(kToday + 600, frame_of(kRaw, kToday + 600));
+    EXPECT_EQ(missing(venue, kToday + 600, kToday + 601), 0);
+    EXPECT_TRUE(venue.input.holder().pass_for_closed);
+  };
+  Venue venue(kRaw);
+  venue.input.check_ports_with(always, always);
+  venue.receive(kToday - 1, frame_of(kRaw, kToday - 1));
+  keeps_a_stray_out(venue);
+
+  const Scratch scratch;
+  Holders(scratch.path() / "holders").note(id_of("v1/cam1"), {}, venue.input.holder());
+  Venue restarted(kRaw);
+  restarted.input.check_ports_with(always);
+  restarted.input.expect(Holders(scratch.path() / "holders").of(id_of("v1/cam1"), {}));
+  keeps_a_stray_out(restarted);
+}
+
+TEST(Senders, ANewHolderIsNotDoubtedForTheLastOnesPort) {
+  Venue venue(kRaw);
+  venue.input.check_ports_with([](std::size_t, const Address&) { return true; },
+                               [](std::size_t, const Address& port) { return port == kEncoder; });
+  venue.receive(kToday, frame_of(kRaw, kToday));
+  ASSERT_TRUE(venue.input.holder().pass_for_closed);
+  venue.reload([](RtpInput& setting) { setting.connected_at += 1s; });
+  venue.receive(kToday + 100, frame_of(kRaw, kToday + 100), kOtherPort);
+  EXPECT_EQ(venue.input.holder(), HoldersPorts{{kOtherPort}});
 }
 
 TEST(Senders, AnotherMachineStaysBarredAfterARestartHoweverLongTheCameraIsAway) {
   for (const bool is_named : {false, true}) {
     Venue venue(kRaw);
-    venue.input.expect({kEncoder}, true);
+    venue.input.expect({{kEncoder}});
     for (FrameNumber frame = kToday; frame < kToday + 200; ++frame)
       venue.receive(frame, frame_of(kRaw, frame), kOtherMachine);
     EXPECT_TRUE(venue.pictures.empty());
@@ -159,37 +196,38 @@ TEST(Stamps, AFreeCameraAirsAgainAfterTheGatewayHasLetGoOfATimeThatWasAhead) {
   EXPECT_EQ(missing(venue, kToday + 120, kToday + 150), 0);
 }
 
-TEST(Senders, AStartAfterHoursOffIsNoRestart) {
+TEST(Senders, TheHolderIsRememberedHoweverLongTheGatewayWasOff) {
   const Scratch scratch;
   const std::filesystem::path file = scratch.path() / "holders";
-  EXPECT_FALSE(Holders(file).follows_restart());
-  Holders(file).note(id_of("v1/cam1"), {}, {kEncoder});
-  std::filesystem::last_write_time(file, std::filesystem::last_write_time(file) - 2h);
-  EXPECT_FALSE(Holders(file).follows_restart());
-  Holders(file).note(id_of("v1/cam1"), {}, {kEncoder});
-  EXPECT_TRUE(Holders(file).follows_restart());
+  Holders(file).note(id_of("v1/cam1"), {}, {{kEncoder}});
+  std::filesystem::last_write_time(file, std::filesystem::last_write_time(file) - 1000h);
+  Venue venue(kRaw);
+  venue.input.expect(Holders(file).of(id_of("v1/cam1"), {}));
+  for (FrameNumber frame = kToday; frame < kToday + 600; ++frame)
+    venue.receive(frame, frame_of(kRaw, frame), kOtherMachine);
+  EXPECT_THAT(venue.pictures, IsEmpty());
 }
 
 TEST(Senders, NobodyIsAwaitedAtAnInputThatHasBeenMovedOrConnectedSince) {
   const Id camera = id_of("v1/cam1");
   Holders holders("");
-  holders.note(camera, {}, {kEncoder});
-  EXPECT_THAT(holders.of(camera, {}), ElementsAre(kEncoder));
-  EXPECT_TRUE(holders.of(camera, {.listen = kOtherPort}).empty());
-  EXPECT_TRUE(holders.of(camera, {.connected_at = ShowTime(1s)}).empty());
+  holders.note(camera, {}, {{kEncoder}});
+  EXPECT_THAT(holders.of(camera, {}).addresses, ElementsAre(kEncoder));
+  EXPECT_TRUE(holders.of(camera, {.listen = kOtherPort}).addresses.empty());
+  EXPECT_TRUE(holders.of(camera, {.connected_at = ShowTime(1s)}).addresses.empty());
 
   Venue venue(kRaw);
-  venue.input.expect({kEncoder});
+  venue.input.expect({{kEncoder}});
   venue.reload([](RtpInput& setting) { setting.connected_at += 1s; });
   for (FrameNumber frame = kToday; frame < kToday + 10; ++frame)
     venue.receive(frame, frame_of(kRaw, frame), kOtherMachine);
   EXPECT_EQ(missing(venue, kToday, kToday + 10), 0);
 }
 
-TEST(Senders, AnotherTakesOverAfterTheGatewaysRestartIfTheHolderHasGone) {
-  for (const auto& [sender, frames] : {std::pair(kOtherPort, 13), {kOtherMachine, 50}}) {
+TEST(Senders, OnlyItsOwnMachineTakesOverAfterTheGatewaysRestartIfTheHolderHasGone) {
+  for (const auto& [sender, frames] : {std::pair(kOtherPort, 13), {kOtherMachine, 100}}) {
     Venue venue(kRaw);
-    venue.input.expect({kEncoder});
+    venue.input.expect({{kEncoder}});
     for (FrameNumber frame = kToday; frame < kToday + 100; ++frame)
       venue.receive(frame, frame_of(kRaw, frame), sender);
     EXPECT_EQ(missing(venue, kToday, kToday + 100), frames);

@@ -30,6 +30,20 @@ struct AskingAPort : testing::TestWithParam<const char*> {
     }
     return false;
   }
+
+  /// While the port sends that many frames.
+  bool passes_for_closed_within(int frames) {
+    for (; frames > 0; --frames, now += 20ms) {
+      probe.hear(now, socket, answers);
+      if (probe.passes_for_closed(now, now, port, input, socket)) return true;
+      poll(nullptr, 0, 1);
+    }
+    return false;
+  }
+  void connect_to(const Address& address) {
+    const sockaddr_storage to = to_sockaddr({address.ip, bound_to(socket).port});
+    ASSERT_EQ(connect(encoder->fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+  }
 };
 
 TEST_P(AskingAPort, TellsOneThatIsClosedFromOneThatIsOpen) {
@@ -43,9 +57,36 @@ TEST_P(AskingAPort, TellsOneThatIsClosedFromOneThatIsOpen) {
 struct AskingAConnectedPort : AskingAPort {};
 
 TEST_P(AskingAConnectedPort, FindsItOpen) {
-  const sockaddr_storage to = to_sockaddr({port.ip, bound_to(socket).port});
-  ASSERT_EQ(connect(encoder->fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+  connect_to(port);
+  EXPECT_FALSE(passes_for_closed_within(20));
   EXPECT_FALSE(is_closed_within(10));
+}
+
+TEST_P(AskingAPort, FindsOneThatPassesForClosedAndTakesThatForNoRestart) {
+  connect_to(*Address::parse_ip("127.0.0.2"));
+  for (int stream = 0; stream < 3; ++stream) {
+    probe = {};
+    EXPECT_TRUE(passes_for_closed_within(1000));
+  }
+  EXPECT_FALSE(answers.may_be_spent(now, port));
+}
+
+TEST_P(AskingAPort, AsksOneThatIsSendingLessAndLessOften) {
+  for (const MonoTime end = now + 10min; now < end; now += 20ms) {
+    probe.hear(now, socket, answers);
+    ASSERT_FALSE(probe.passes_for_closed(now, now, port, input, socket));
+  }
+  int questions = 0;
+  while (recv(encoder->fd(), nullptr, 0, MSG_DONTWAIT) == 0) ++questions;
+  EXPECT_LE(questions, 20);
+}
+
+TEST_P(AskingAPort, BelievesOneThatEndsJustAsItIsTried) {
+  encoder.reset();
+  EXPECT_FALSE(passes_for_closed_within(3));
+  now += 250ms;
+  EXPECT_TRUE(is_closed_within(1000));
+  EXPECT_FALSE(passes_for_closed_within(1)) << "as it is opened again";
 }
 
 INSTANTIATE_TEST_SUITE_P(Inputs, AskingAPort, testing::Values("127.0.0.1", "0.0.0.0", "239.30.0.1"));

@@ -1,4 +1,4 @@
-"""A new port waits 10 s for an old one that may only have paused. It must not wait for one that is closed.
+"""A new port waits for an old one that may only have paused. It must not wait for one that is closed.
 With --control the encoder only pauses."""
 import time
 

@@ -1,5 +1,5 @@
-"""rtp.md: a new port waits 10 s for an old one that is open. The input listens at a wildcard, and the encoder has
-connected its socket to the gateway's second address. The probe leaves from the first, so the open port is called closed, and a stray airs. --control uses the first address."""
+"""rtp.md: a new port airs only if the old one is proved closed. The input listens at a wildcard, and the encoder has connected its socket to the gateway's
+second address. The probe leaves from the first, so the open port is called closed. No stray may air for that. --control uses the first address."""
 import time
 
 from connectors_rig import CONTROL
