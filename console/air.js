@@ -8,6 +8,9 @@ import { splitName } from "./names.js";
 /** The worst first. */
 const WORDS = { absent: "OFF AIR", frozen: "FROZEN", silent: "SILENT", unheard: "NO REPORT" };
 
+/** With more, the strip lists only their outputs. Each output's row still names its own. */
+const MOST_LOST_NAMED = 3;
+
 const IN_PART = " IN PART";
 const TROUBLES = Object.values(WORDS).flatMap((word) => [word, word + IN_PART]);
 
@@ -48,6 +51,7 @@ export function frozenOn({ air, cuts }) {
 export class Troubles {
   /** The last spell of trouble. @type {{production: string, from: string, to: string, worst: string, count: number} | null} */
   #spell = null;
+  #fitted = "";
   #desk;
 
   /** @param {Desk} desk */
@@ -69,11 +73,26 @@ export class Troubles {
           };
         });
     /** @param {Output} output */
-    const fallbackOf = ({ lost }) =>
-      lost.length > 0 ? `FALLBACK for ${lost.filter(Boolean).join(" + ")}` : "";
+    const lostBy = ({ lost }) => lost.filter(Boolean).join(" + ");
+    const isBrief = new Set(outputs.map(lostBy).filter(Boolean)).size > MOST_LOST_NAMED;
+    /** @param {Output} output */
+    const fallbackOf = (output) =>
+      lostBy(output) &&
+      (isBrief ? `FALLBACK on ${outputs.filter(lostBy).length} outputs` : `FALLBACK for ${lostBy(output)}`);
     const items = [...group(troubleOf, "off-air", TROUBLES), ...group(fallbackOf, "fallback")];
-    refill(byId("troubles"), items, () => items.map((item) => make("mark", item, item.title)));
+    const strip = byId("troubles");
+    refill(strip, items, () => items.map((item) => make("mark", item, item.title)));
+    this.#fit(strip, items);
     this.#remember(production, outputs);
+  }
+
+  /** The monitors keep their room, however much there is to say. @param {HTMLElement} strip @param {unknown} items */
+  #fit(strip, items) {
+    const facts = JSON.stringify([items, innerWidth, innerHeight, byId("gallery").hidden]);
+    if (facts === this.#fitted) return;
+    this.#fitted = facts;
+    strip.classList.remove("tight");
+    strip.classList.toggle("tight", strip.scrollHeight > strip.clientHeight);
   }
 
   /** A short outage would otherwise be gone before anyone looked up. @param {string} production @param {Output[]} outputs */

@@ -56,8 +56,10 @@ export class BookingDialog {
       const isAwaited = () => this.#dialog.open && this.#dialog.onsubmit === book;
       const named = this.#desk.identities.toNames(identified);
       const answer = await this.#switcher.book(named, moment, isLinedUp, isAwaited);
-      const { result, reason } = answer;
+      const { result, reason, warnings = [] } = answer;
       const isAway = !isAwaited();
+      if (result === "ack" && warnings.length > 0)
+        this.#switcher.onNotice(`Booked, but ${warnings.join(", and ")}`, describeEach(cuts).join(", "));
       if (result === "unknown" || (result === "refused" && isAway))
         this.#switcher.onAnswer(`book ${describeEach(cuts).join(", ")}`, answer);
       if (isAway) return;

@@ -11,11 +11,14 @@ const LINES = 100;
 const RETRY_MS = 3000;
 /** Events give each output's state, and so can pass over a cut that lasted a frame or two. */
 const REREAD_MS = 30_000;
+/** How soon the log is first asked whether a booking aired. Each further wait is twice as long. */
+const ASK_LOG_MS = 250;
 
 /**
  * `cuts` are those that the line stands for. One that `isFromEvent` has today's names, and gives way to the
- * log's row, which has those of the cut's own time.
- * @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[], command?: string, isFromEvent?: boolean}} Line
+ * log's row, which has those of the cut's own time. One that `isInDoubt` is a booking that this page did not see
+ * fall due, so only that row can say whether it aired.
+ * @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[], command?: string, isFromEvent?: boolean, isInDoubt?: boolean}} Line
  */
 
 export class CutList {
@@ -25,6 +28,9 @@ export class CutList {
   #today = "";
   /** When the as-run log is next to be read. */
   #readAt = 0;
+  #askLogInMs = ASK_LOG_MS;
+  /** The frame from which this page has seen the production live, with no break. */
+  #liveFrom = Infinity;
   /** Those that have not been dismissed. @type {{cause: string, subject: string, time: string}[]} */
   #warnings = [];
   /** By command whose outcome is unknown, what takes that word back. @type {Map<string, () => void>} */
@@ -42,7 +48,8 @@ export class CutList {
     desk.onAired = ({ name, production }, cut) => {
       this.#settle(cut);
       if (production !== this.#production || !this.#addCut(name, desk.identities.toIds(name), cut)) return;
-      this.#readAt = Math.min(this.#readAt, performance.now() + REREAD_MS);
+      if (this.#isInDoubt(cut)) this.#askLogInMs = ASK_LOG_MS;
+      this.#readIn(this.#isInDoubt(cut) ? ASK_LOG_MS : REREAD_MS);
     };
     byId("dismiss").onclick = () => this.dismiss();
   }
@@ -54,7 +61,10 @@ export class CutList {
       for (const { element } of this.#lines.splice(0)) element.remove();
       this.#readAt = 0;
       this.#bookingOrder = new RowOrder();
+      this.#liveFrom = Infinity;
     }
+    const { frame } = this.#desk;
+    this.#liveFrom = isLive && Number.isFinite(frame) ? Math.min(this.#liveFrom, frame) : Infinity;
     if (!isLive) this.#readAt = 0;
     else if (performance.now() >= this.#readAt) this.#readAsRun();
 
@@ -126,10 +136,21 @@ export class CutList {
       }
       if (missing.length > 0) throw new Error("the log is not whole");
       setText("log-gap", "");
+      if (this.#lines.some(({ isInDoubt }) => isInDoubt)) this.#readIn((this.#askLogInMs *= 2));
     } catch {
       setText("log-gap", "Some may be missing: the as-run log cannot be read.");
-      this.#readAt = Math.min(this.#readAt, performance.now() + RETRY_MS);
+      this.#readIn(RETRY_MS);
     }
+  }
+
+  /** Or sooner, if that is planned already. @param {number} ms */
+  #readIn(ms) {
+    this.#readAt = Math.min(this.#readAt, performance.now() + ms);
+  }
+
+  /** The schedule has a booking as its cut, even if it was down at that frame. @param {Cut} cut */
+  #isInDoubt(cut) {
+    return cut.exact && !("output_id" in cut) && cut.frame < this.#liveFrom;
   }
 
   /** The schedule has this cut, so its command's outcome is known. @param {Cut} cut */
@@ -143,13 +164,11 @@ export class CutList {
     const [key, order] = [keyOf(id, cut), this.#orderOf(cut)];
     const isTooOld = order < (this.#lines[LINES - 1]?.order ?? "");
     if (!cut.operator || isTooOld || this.#lines.some(({ cuts }) => cuts.includes(key))) return false;
-    const verdict = cut.fallback
-      ? styled("warning", "fallback: the source was dead")
-      : styled("note", `${cut.exact ? "booked " : ""}by ${cut.operator}`);
+    const isInDoubt = this.#isInDoubt(cut);
     this.#add(
-      { order, moment: cut, cuts: [key], isFromEvent: !("output_id" in cut) },
+      { order, moment: cut, cuts: [key], isFromEvent: !("output_id" in cut), isInDoubt },
       describeCut(output, cut, before),
-      verdict,
+      fateOf(cut, isInDoubt),
     );
     return true;
   }
@@ -266,6 +285,17 @@ const commandOf = ({ sender, sequence }) => `${sequence} ${sender}`;
  * @param {{timecode?: string | null, sender?: string | null, sequence?: number}} cut
  */
 const keyOf = (outputId, cut) => `${outputId} ${cut.timecode?.slice(0, 8)} ${commandOf(cut)}`;
+
+/** @param {Cut & Partial<LoggedCut>} cut @param {boolean} isInDoubt */
+function fateOf({ fallback, exact, operator, off_air: isOffAir, superseded }, isInDoubt) {
+  const who = `${exact ? "booked " : ""}by ${operator}`;
+  if (isOffAir) return styled("bad", `${who}, and fell due off air`);
+  if (superseded) return styled("bad", `${who}, only at a hub that had been replaced`);
+  if (fallback) return styled("warning", "fallback: the source was dead");
+  return isInDoubt
+    ? styled("warning", `${who}; the log has yet to say whether it aired`)
+    : styled("note", who);
+}
 
 /** @param {Answer} answer @param {number | undefined} seen The frame that a take named. */
 function verdictOf({ result, reason, frame }, seen) {

@@ -19,6 +19,8 @@ const METRICS = [
   "slack_seconds",
   "clean_delay_seconds",
   "output_frames_total",
+  "output_starting_frames_total",
+  "path_worst_loss_ratio",
   ...VERSION_METRICS,
 ];
 
@@ -216,18 +218,19 @@ function listSlack(status, lacks) {
     ]);
 }
 
-/** @param {Status} status */
+/** Every output starts with repeats, until its first picture has come through the delay. @param {Status} status */
 function listRepeats({ nodes }) {
-  return nodes.flatMap(({ name: node, metrics }) =>
-    metrics
-      .filter(
-        ({ name, labels, value }) => name === "output_frames_total" && labels.kind !== "picture" && value > 0,
-      )
-      .map(({ labels, value }) => [
-        labels.output,
-        node,
-        String(value),
-        REPEAT_CAUSES[labels.kind] ?? labels.kind,
-      ]),
-  );
+  return nodes.flatMap(({ name: node, metrics }) => {
+    const starting = new Map(
+      metrics
+        .filter(({ name }) => name === "output_starting_frames_total")
+        .map(({ labels, value }) => [`${labels.kind} ${labels.output}`, value]),
+    );
+    return metrics
+      .filter(({ name, labels }) => name === "output_frames_total" && labels.kind !== "picture")
+      .flatMap(({ labels: { output, kind }, value }) => {
+        const frames = value - (starting.get(`${kind} ${output}`) ?? 0);
+        return frames > 0 ? [[output, node, String(frames), REPEAT_CAUSES[kind] ?? kind]] : [];
+      });
+  });
 }

@@ -76,6 +76,7 @@ export class Gallery {
     this.#cuts.update();
     this.switcher.followShow();
     this.switcher.followLocks();
+    this.switcher.followBookings();
     this.switcher.keepPreviews();
     this.#pages.update();
     const { production, output, cameras: offered } = this.switcher;

@@ -16,7 +16,7 @@ const OTHER_PAGES = ["wall", "engineer"];
 /** Whoever signs in does not inherit the shots or the salvo that another lined up. @param {string} token */
 function useToken(token) {
   if (token !== sessionStorage.getItem("token"))
-    for (const key of ["previews", "salvo", "locks"]) sessionStorage.removeItem(key);
+    for (const key of ["previews", "salvo", "locks", "bookings"]) sessionStorage.removeItem(key);
   sessionStorage.setItem("token", token);
 }
 

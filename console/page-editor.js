@@ -25,6 +25,7 @@ export class PageEditor {
   #dialog = byId("page-editor", HTMLDialogElement);
   #name = byId("page-name", HTMLInputElement);
   #filter = byId("page-filter", HTMLInputElement);
+  #deleted = byId("deleted-pages", HTMLSelectElement);
   /** @type {Draft} */
   #draft = { oldName: "", saved: [], picked: new Set() };
   /** `name` is the last that the camera had. @type {{id: string, name: string, box: HTMLInputElement, text: HTMLElement[], row: HTMLElement}[]} */
@@ -44,12 +45,17 @@ export class PageEditor {
     this.#identities = desk.identities;
     byId("leave-page").onclick = () => this.#dialog.close();
     byId("restore-page").onclick = () => {
-      if (!this.#deleted) return;
-      [this.#name.value, this.#filter.value] = [this.#deleted.name, ""];
-      this.#fill({ oldName: "", saved: [], picked: new Set(this.#present(this.#deleted.cameras)) });
+      const { name, cameras } = JSON.parse(this.#deleted.value);
+      [this.#name.value, this.#filter.value] = [this.#freeName(name), ""];
+      this.#fill({ oldName: "", saved: [], picked: new Set(this.#present(cameras)) });
     };
-    // Enter would save a page that is only half made.
-    this.#filter.onkeydown = ({ key }) => key !== "Enter";
+    // Enter would save a page that is only half made, and Escape would throw it away.
+    this.#filter.onkeydown = ({ key }) => {
+      if (key !== "Escape") return key !== "Enter";
+      this.#filter.value = "";
+      this.#describe();
+      return false;
+    };
     this.#dialog.oninput = () => this.#describe();
     this.#dialog.onsubmit = async (event) => {
       // It stays open until the page is safe, so that a failure loses none of the work.
@@ -62,30 +68,39 @@ export class PageEditor {
   }
 
   update() {
-    if (this.#dialog.open && this.#identities !== this.#desk.identities) this.#describe();
+    if (!this.#dialog.open) return;
+    this.#offerDeleted();
+    if (this.#identities !== this.#desk.identities) this.#describe();
   }
 
   /** @param {string} name Empty for a new page. @param {string[]} cameras @param {string} filter */
   open(name, cameras, filter) {
     [this.#name.value, this.#filter.value, this.#press] = [name, filter, undefined];
     byId("delete-page").hidden = !name;
-    byId("restore-page").hidden = Boolean(name) || !this.#deleted;
+    // Another tab may have deleted a page since they were last read.
+    if (!name) this.#personal.reread().catch(() => {});
+    this.#deleted.selectedIndex = 0;
     const saved = this.#present(cameras);
     this.#fill({ oldName: name, saved, picked: new Set(saved) });
+    this.#offerDeleted();
     this.#dialog.showModal();
   }
 
-  /** The last page that this operator deleted in this browser. @type {{name: string, cameras: string[]} | null} */
-  get #deleted() {
-    return JSON.parse(localStorage.getItem(this.#deletedKey) ?? "null");
+  #offerDeleted() {
+    const { deleted } = this.#personal;
+    byId("restoring").hidden = Boolean(this.#draft.oldName) || deleted.length === 0;
+    refill(this.#deleted, deleted, () =>
+      deleted.map((page) => new Option(`${page.name} (${page.cameras.length})`, JSON.stringify(page))),
+    );
   }
 
-  set #deleted(page) {
-    localStorage.setItem(this.#deletedKey, JSON.stringify(page));
-  }
-
-  get #deletedKey() {
-    return `deleted-page/${this.#desk.grant?.operator}`;
+  /** A newer page may have taken the name of a deleted one. @param {string} name */
+  #freeName(name) {
+    const numbered = (/** @type {number} */ number) =>
+      number === 1 ? name : `${name.slice(0, 35)} (${number})`;
+    let number = 1;
+    while (this.#personal.all.some((page) => page.name === numbered(number))) ++number;
+    return numbered(number);
   }
 
   /** @param {Draft} draft */
@@ -185,8 +200,6 @@ export class PageEditor {
       const { message, cause: status } = /** @type {Error} */ (error);
       return fail(!isSent || Number(status) < 500 ? "refused" : "unknown", message);
     }
-    if (!kept) this.#deleted = { name: oldName, cameras: saved };
-    else if (kept === this.#deleted?.name) this.#deleted = null;
     // An operator who has left the dialog may be cutting by now, or editing another page.
     if (!isWaiting()) return;
     this.onSaved(kept);

@@ -13,20 +13,39 @@ const MS_FOR_A_PERCENT = 25;
 /** Paths that differ by less keep their order, so that rows stand still. */
 const RANK_STEP_MS = 5;
 const POOR_LOSS = 0.03;
+const NOTABLE_LOSS = 0.002;
 
 /** @param {string} node */
 const siteOf = (node) => node.split("/")[0];
 /** @param {number} path */
 const nameOf = (path) => (path === 0 ? "LAN" : `Path ${path}`);
 /** @param {Path} path */
-const badness = ({ up, delay_ms: delayMs, jitter_ms: jitterMs, loss }) =>
-  up ? Math.floor((delayMs + jitterMs + 100 * loss * MS_FOR_A_PERCENT) / RANK_STEP_MS) : Number.MAX_VALUE;
+function badness({ up, delay_ms: delayMs, jitter_ms: jitterMs, loss, worstLoss = 0 }) {
+  const lossMs = 100 * Math.max(loss, worstLoss) * MS_FOR_A_PERCENT;
+  return up ? Math.floor((delayMs + jitterMs + lossMs) / RANK_STEP_MS) : Number.MAX_VALUE;
+}
+
+/** An engineer looks after the trouble, by when the present figure may be back at nothing. @param {Status} status */
+function withWorstLosses({ nodes, paths }) {
+  const worst = new Map(
+    nodes.flatMap(({ name: node, metrics }) =>
+      metrics
+        .filter(({ name }) => name === "path_worst_loss_ratio")
+        .map(({ labels, value }) => [JSON.stringify([node, labels.peer, Number(labels.path)]), value]),
+    ),
+  );
+  return paths.map((path) => ({
+    ...path,
+    worstLoss: worst.get(JSON.stringify([path.node, path.peer, path.path])),
+  }));
+}
 
 /** @param {Path} path */
-function figures({ up, delay_ms: delayMs, jitter_ms: jitterMs, loss }) {
+function figures({ up, delay_ms: delayMs, jitter_ms: jitterMs, loss, worstLoss = 0 }) {
   if (!up) return styled("bad", "down");
   const text = `${delayMs.toFixed(1)} + ${jitterMs.toFixed(1)} ms, ${(100 * loss).toFixed(1)}% lost`;
-  return styled(loss >= POOR_LOSS ? "warning" : "note", text);
+  const lately = worstLoss >= loss + NOTABLE_LOSS ? `, lately ${(100 * worstLoss).toFixed(1)}%` : "";
+  return styled(Math.max(loss, worstLoss) >= POOR_LOSS ? "warning" : "note", text + lately);
 }
 
 /** @param {string} id @param {number} rows @returns {(row: number) => boolean} */
@@ -58,7 +77,7 @@ export class Paths {
 
   /** @param {Status} status */
   show(status) {
-    this.#status = status;
+    this.#status = { ...status, paths: withWorstLosses(status) };
     this.#silent = new Set(status.nodes.flatMap(({ name, up }) => (up ? [] : name)));
     this.#list();
   }

@@ -16,6 +16,8 @@ const MAY_BE_OLD = "Your own pages may lack an edit, since some routers do not a
 export class PersonalPages {
   /** By id. The list is replaced only when it changes. @type {{name: string, cameras: string[]}[]} */
   all = [];
+  /** Those that can be brought back, the last to be deleted first. @type {{name: string, cameras: string[]}[]} */
+  deleted = [];
   /** Why `all` may not be the pages as they were last saved, in words for the operator. */
   doubt = "";
   areRead = false;
@@ -68,12 +70,10 @@ export class PersonalPages {
   /** @param {Promise<Response>} request */
   async #adopt(request) {
     const number = ++this.#requests;
-    /** @type {{ids: Cameras, version: string, may_be_old: boolean}} */
-    const { ids, version, may_be_old: mayBeOld } = await (await request).json();
-    const all = Object.entries(ids).map(([name, cameras]) => ({
-      name,
-      cameras: cameras.map((camera, place) => camera ?? goneAt(place)),
-    }));
+    /** @type {{ids: Cameras, deleted: {name: string, ids: Cameras[string]}[], version: string, may_be_old: boolean}} */
+    const { ids, deleted, version, may_be_old: mayBeOld } = await (await request).json();
+    const all = Object.entries(ids).map(([name, cameras]) => pageOf(name, cameras));
+    if (number === this.#requests) this.deleted = deleted.map(({ name, ids }) => pageOf(name, ids));
     const isNews = JSON.stringify(all) !== JSON.stringify(this.all);
     if (number === this.#requests)
       [this.all, this.doubt, this.areRead] = [isNews ? all : this.all, mayBeOld ? MAY_BE_OLD : "", true];
@@ -101,6 +101,9 @@ export class PersonalPages {
     putInAddress("pages", null);
   }
 }
+
+/** @param {string} name @param {Cameras[string]} ids */
+const pageOf = (name, ids) => ({ name, cameras: ids.map((camera, place) => camera ?? goneAt(place)) });
 
 /** @param {number} place */
 export const goneAt = (place) => `${GONE}${place}/`;

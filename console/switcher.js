@@ -4,6 +4,7 @@
 import { Choices } from "./choices.js";
 import { DOUBLE_CLICK_MS, REACTION_MS } from "./controls.js";
 import { AS_IT_IS, describe, describeSound, isStill } from "./names.js";
+import { OwnBookings } from "./own-bookings.js";
 import { Previews } from "./previews.js";
 
 /** The desk's patience with a take. */
@@ -27,6 +28,7 @@ export class Switcher {
 
   #choices = new Choices();
   #previews = new Previews();
+  #bookings = new OwnBookings();
   /** @type {Show | null} */
   #followed = null;
   /** @type {{production?: Production, cameras: string[]}} */
@@ -147,6 +149,12 @@ export class Switcher {
     }
     const after = JSON.stringify([...this.#locked]);
     if (after !== before) sessionStorage.setItem("locks", after);
+  }
+
+  /** Tells the operator of a booking of hers that has been called off. */
+  followBookings() {
+    for (const what of this.#bookings.follow(this.#desk))
+      this.onNotice("Your booking was called off elsewhere", what);
   }
 
   /** This tab's next take airs its own choice, so that stays warm and green when another sender replaces or clears it. */
@@ -384,9 +392,11 @@ export class Switcher {
   async cancel(booking, changes, what) {
     const { sender, sequence, frame } = booking;
     const fields = { production: this.chosen.production, booking: { sender, sequence } };
+    this.#bookings.expectEnd(booking, true);
     let answer = await this.#desk.command("cancel", fields);
     if (answer.reason?.includes("cancel by frame"))
       answer = await this.#desk.command("cancel", { output: Object.keys(changes)[0], frame });
+    if (answer.result === "refused") this.#bookings.expectEnd(booking, false);
     this.onAnswer(`cancel ${what} at ${this.#desk.timeOf(booking)}`, this.#withHolders(answer, changes));
   }
 

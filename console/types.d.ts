@@ -132,6 +132,8 @@ export interface Path {
   delay_ms: number;
   jitter_ms: number;
   loss: number;
+  /** The console's own: the node's `path_worst_loss_ratio`. */
+  worstLoss?: number;
 }
 
 /** Delay and jitter in ms, and loss. False while the path was down, and null while nobody measured it. */

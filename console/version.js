@@ -1,10 +1,10 @@
 // How far the show's file has taken effect: which nodes have it, and which routers have the seats.
 
 /** @import {Status} from "./types.js" */
-import { styled } from "./dom.js";
+import { byId, styled } from "./dom.js";
 import { fillTable } from "./tables.js";
 
-export const VERSION_METRICS = ["peer_show_version", "seat", "seat_wanted"];
+export const VERSION_METRICS = ["peer_show_version", "seat", "seat_wanted", "timekeeper"];
 
 /** From every desk. @param {Status} status @param {string} wanted */
 const metricsOf = ({ nodes }, wanted) =>
@@ -43,22 +43,50 @@ function describeVersion(status) {
   ];
 }
 
+/** "r2" comes before "r10". */
+const inOrder = new Intl.Collator("en", { numeric: true }).compare;
+
 /** A router counts as seated for as long as any desk says so. @param {Status} status */
 export function showSeats(status) {
-  const [seats, wishes] = ["seat", "seat_wanted"].map((name) =>
+  const [seats, wishes, timekeepers] = ["seat", "seat_wanted", "timekeeper"].map((name) =>
     metricsOf(status, name).map(({ labels }) => labels),
   );
-  const rows = [...new Set(wishes.map(({ production }) => production))].map((name) => {
+  const silent = new Set(status.nodes.flatMap(({ name, up }) => (up ? [] : name)));
+  const rows = [...new Set(wishes.map(({ production }) => production))].sort(inOrder).map((name) => {
     const [held, wanted] = [seats, wishes].map((all) =>
-      [...new Set(all.filter(({ production }) => production === name).map(({ router }) => router))]
-        .sort()
-        .join(", "),
+      [...new Set(all.filter(({ production }) => production === name).map(({ router }) => router))].sort(
+        inOrder,
+      ),
     );
-    const state =
-      held === wanted
-        ? styled("good", "as the file wants")
-        : styled("warning", `Leave these running. The file wants ${wanted}.`);
-    return [name, held, state];
+    return [name, held.join(", "), describeSeats(held, wanted, silent)];
   });
   fillTable("seats", ["Seats of", "Are with", "State"], rows);
+
+  /** @param {Record<string, string>[]} all @param {string} name */
+  const lists = (all, name) => all.some(({ router }) => router === name);
+  const seatless = status.nodes
+    .flatMap(({ name, role }) => (role === "router" && !lists(seats, name) ? name : []))
+    .sort(inOrder)
+    .map((name) => [name, describeSeatless(silent.has(name), lists(wishes, name), lists(timekeepers, name))]);
+  byId("seatless").hidden = seatless.length === 0;
+  fillTable("seatless", ["Holds no seat", "State"], seatless);
+}
+
+/** @param {string[]} held @param {string[]} wanted @param {Set<string>} silent */
+function describeSeats(held, wanted, silent) {
+  const move =
+    String(held) === String(wanted) ? "" : `Leave these running. The file wants ${wanted.join(", ")}.`;
+  const lost = held.filter((router) => silent.has(router));
+  if (lost.length === 0) return move ? styled("warning", move) : styled("good", "as the file wants");
+  const loss = `Silent: ${lost.join(", ")}. ${held.length - lost.length} of 3 answer, and it needs 2.`;
+  return styled(lost.length > 1 ? "bad" : "warning", `${move} ${loss}`.trim());
+}
+
+/** @param {boolean} isSilent @param {boolean} isWanted @param {boolean} isTimekeeper */
+function describeSeatless(isSilent, isWanted, isTimekeeper) {
+  const job = isWanted ? "the file wants it in a seat" : isTimekeeper ? "it is a timekeeper" : "";
+  if (isSilent) return job ? styled("warning", `Silent, though ${job}.`) : styled("note", "Silent.");
+  return job
+    ? styled("warning", `Leave it running: ${job}.`)
+    : styled("good", "It may be switched off, and is then no spare.");
 }

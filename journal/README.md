@@ -85,6 +85,8 @@ The last column names what a later entry has replaced.
 | [truth-about-the-air](truth-about-the-air.md) | Asking the receivers what viewers get, and a `peer_down` that was false. | |
 | [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
 | [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
+| [teams-apart](teams-apart.md) | Tokens that outlived their production, defaults that read another, and why a dead one still bars a removal. | |
+| [console-records](console-records.md) | Deleted pages, a booking that never aired, and six more things that the console lost or misreported. | |
 | [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
 | [console-trial-left](console-trial-left.md) | Telling a dead hub from a desk that is cut off, when a path is lossy, and a second trial. | |
 | [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |

@@ -20,6 +20,10 @@ struct Grant {
   bool supervisor = false;               ///< May break others' locks, and order a start.
   std::vector<std::string> watches;      ///< Further productions, which they may only see.
   std::optional<std::int64_t> expires;   ///< In seconds of Unix time, by each desk's own clock.
+  /// As Show::endings when it was issued, for those of its productions' names that had any. It is for the
+  /// next production of each name, and for none after that.
+  std::map<std::string, std::uint32_t> endings;
+  bool may_be_undated = false;  ///< Its commands need no date, even from another machine.
 
   bool has_expired(std::time_t now) const { return expires && now >= *expires; }
   bool may_cut(const std::string& production) const { return covers(productions, production); }

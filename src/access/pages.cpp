@@ -66,6 +66,18 @@ Pages PageBook::pages() const {
   return pages;
 }
 
+std::vector<PageSave> PageBook::restorable() const {
+  std::set<std::vector<Id>> present;
+  for (const PageSave& save : standing(*this)) present.insert(save.cameras);
+  std::set<std::pair<std::string, std::vector<Id>>> listed;
+  std::vector<PageSave> pages;
+  for (const PageSave& page : deleted) {
+    if (!present.contains(page.cameras) && listed.emplace(page.name, page.cameras).second)
+      pages.push_back(page);
+  }
+  return pages;
+}
+
 std::uint64_t PageBook::digest() const {
   const Buffer bytes = encode(*this);
   return XXH3_64bits(bytes.data(), bytes.size());
@@ -80,6 +92,10 @@ void PageBook::merge(const PageBook& other) {
                 [&](const PageSave& save) { return has_replaced(*this, save) || has_replaced(other, save); });
   saves.assign(both.rbegin(), both.rend());
   for (const auto& [author, version] : other.seen) seen[author] = std::max(seen[author], version);
+  std::set<PageSave> gone(deleted.begin(), deleted.end());
+  gone.insert(other.deleted.begin(), other.deleted.end());
+  deleted.assign(gone.rbegin(), gone.rend());
+  deleted.resize(std::min(deleted.size(), kMaxDeletedPages));
 }
 
 void PageBook::edit(const Pages& edits, std::uint64_t time, std::uint64_t author) {
@@ -111,6 +127,13 @@ void PageBook::edit(const Pages& edits, std::uint64_t time, std::uint64_t author
   for (const auto& [name, cameras] : wanted) {
     if (!cameras.empty() && !untouched.contains(name))
       change.saves.push_back({version, name, cameras, author});
+  }
+  const auto is_saved_anew = [&](const std::vector<Id>& cameras) {
+    return std::ranges::any_of(edits, [&](const auto& edit) { return edit.second == cameras; });
+  };
+  for (const auto& [name, cameras] : before) {
+    if (wanted.at(name).empty() && !is_saved_anew(cameras))
+      change.deleted.push_back({version, name, cameras});
   }
   merge(change);
   seen[author] = version;

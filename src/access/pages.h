@@ -11,7 +11,8 @@
 
 namespace framelock {
 
-inline constexpr std::size_t kMaxPages = 32;  ///< Of one operator.
+inline constexpr std::size_t kMaxPages = 32;         ///< Of one operator.
+inline constexpr std::size_t kMaxDeletedPages = 32;  ///< Likewise. The oldest are forgotten.
 inline constexpr std::size_t kMaxPageCameras = 24;
 inline constexpr std::size_t kMaxPageNameBytes = 160;
 
@@ -53,10 +54,14 @@ struct PageBook {
   /// By the id of a save that has no author, the version of the edit that replaced it.
   std::map<std::uint64_t, std::uint64_t> replaced;
   std::map<std::uint64_t, std::uint64_t> seen;  ///< By author, the version of its last edit.
+  /// As each was when it was deleted, with the version of that edit. The newest is first.
+  std::vector<PageSave> deleted;
 
   bool operator==(const PageBook&) const = default;
 
   Pages pages() const;
+  /// The deleted pages, but for those whose cameras a page has again. The newest is first.
+  std::vector<PageSave> restorable() const;
   /// Changes with every edit.
   std::uint64_t digest() const;
   /// Takes in the other's saves and replacements.

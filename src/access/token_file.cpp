@@ -42,6 +42,8 @@ nlohmann::json entries_of(const KnownTokens& tokens) {
                     {"sha256", hash}});
     if (tokens.shared.grants.contains(hash)) list.back()["watches"] = grant.watches;
     if (grant.expires) list.back()["expires"] = *grant.expires;
+    if (!grant.endings.empty()) list.back()["endings"] = grant.endings;
+    if (grant.may_be_undated) list.back()["undated"] = true;
   }
   for (const std::string& hash : tokens.shared.withdrawn)
     list.push_back({{"sha256", hash}, {"withdrawn", true}});
@@ -169,6 +171,8 @@ KnownTokens parse_tokens(std::string_view text) {
     Grant grant{unreserved(entry.at("operator")), entry.at("productions"), entry.at("supervisor")};
     check_name(grant.name);
     if (entry.contains("expires")) grant.expires = entry.at("expires").get<std::int64_t>();
+    if (entry.contains("endings")) entry.at("endings").get_to(grant.endings);
+    grant.may_be_undated = entry.value("undated", false);
     if (entry.contains("watches")) {
       entry.at("watches").get_to(grant.watches);
       tokens.shared.merge({{{hash, std::move(grant)}}});

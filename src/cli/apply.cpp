@@ -36,6 +36,7 @@ struct ApplyOptions {
   bool is_dry_run = false;
   bool is_sure = false;
   std::optional<std::uint64_t> edited_from;
+  std::vector<std::string> unasked;
 };
 
 std::string this_login() {
@@ -116,7 +117,9 @@ json post_file(const DeskClient& desk, const ShowFile& file) try {
 std::uint64_t print_outcome(const ShowFile& file, const json& answer) {
   if (answer["result"] == "refused")
     refuse(answer["objections"],
-           file.approval.asked.empty() ? "" : "--force takes these away all the same.\n");
+           file.approval.asked.empty()
+               ? ""
+               : "--force takes these away all the same. --force-on PRODUCTION overrules only that one.\n");
   if (answer["result"] == "overtaken") {
     refuse({fmt::format("the show is now at version {}", answer["version"].dump())},
            "`framelock show` prints its file. Make the change to that, and apply it again.\n");
@@ -275,6 +278,11 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
                         .catalogue = stranding.catalogue,
                         .host = host_name(),
                         .edited_from = options.edited_from};
+    for (const std::string& name : options.unasked) {
+      if (!in_force.file.pins.routers.contains(id_of(name)))
+        throw InputError(fmt::format("--force-on: version {} has no production \"{}\"", from, name));
+      terms.unasked.insert(id_of(name));
+    }
     if (options.is_order) terms.number = version_after_order(in_force.number);
     return prepare_change(in_force, options.file, key, terms);
   };
@@ -392,6 +400,11 @@ void add_apply(CLI::App& app) {
       "--force", options->force,
       "Take away even what is on air, booked or locked, or is held by dead routers, and undo later edits");
   force->excludes(is_new);
+  command
+      ->add_option("--force-on", options->unasked,
+                   "Do not ask this production, such as a dead one. The others keep what they use")
+      ->allow_extra_args(false)
+      ->excludes(is_new, force);
   command
       ->add_flag("--start-catalogue", options->is_order,
                  "Start the catalogue again, when two of its routers are lost")

@@ -3,10 +3,12 @@
 
 #include <thread>
 
+#include "access/grant_in_show.h"
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
 #include "setup/home.h"
+#include "setup/last_version.h"
 #include "show/show_file.h"
 
 namespace framelock {
@@ -19,10 +21,15 @@ struct TokenOptions {
   std::optional<double> days;
 };
 
+/// This machine's copy of the file may be stale. It is empty if the show has never run.
+Version version_in_force(const TokenOptions& options, const Show& show) {
+  if (auto last = last_known_version(options.show_file, show)) return *std::move(last);
+  return newest_version_here(options.show_file).value_or(Version{});
+}
+
 void add(const TokenOptions& options) {
   const ShowPtr show = show_in_use(options.show_file);
-  // This machine's copy of the file may be stale.
-  const Pins in_force = newest_version_here(options.show_file).value_or(Version{}).file.pins;
+  const Pins in_force = version_in_force(options, *show).file.pins;
   Grant grant = options.grant;
   for (const auto& [option, names] :
        {std::pair{"--production", grant.productions}, {"--watch", grant.watches}}) {
@@ -32,6 +39,7 @@ void add(const TokenOptions& options) {
         throw InputError(fmt::format("{}: {} has no production \"{}\"", option, options.show_file, name));
     }
   }
+  bind_to_productions(grant, in_force.endings);
   if (options.view_only) grant.watches = {kEveryProduction};
   // NaN is within any CLI::Range.
   if (options.days && std::isnan(*options.days)) throw InputError("--days: must be a number");
@@ -69,8 +77,13 @@ void withdraw(const TokenOptions& options) {
 
 void list(const TokenOptions& options) {
   std::multimap<std::string, Grant> by_name;
-  for (const auto& [hash, grant] : read_tokens(*show_in_use(options.show_file)).in_force())
-    by_name.emplace(grant.name, grant);
+  const ShowPtr show = show_in_use(options.show_file);
+  const Version version = version_in_force(options, *show);
+  const ShowPtr in_force = version.file.pins.endings.empty() || why_unreadable(version, options.show_file)
+                               ? show
+                               : read_show(version, {options.show_file});
+  for (const auto& [hash, grant] : read_tokens(*show).in_force())
+    by_name.emplace(grant.name, grant_in(*in_force, grant));
   for (const auto& [name, grant] : by_name) {
     std::vector<std::string> rights;
     if (!grant.productions.empty()) {
@@ -82,6 +95,10 @@ void list(const TokenOptions& options) {
     } else if (!grant.watches.empty()) {
       rights.push_back(fmt::format("watches {}", fmt::join(grant.watches, ", ")));
     }
+    for (const auto& [production, endings] : grant.endings) {
+      if (has_lost_name(grant, production)) rights.push_back("was for an earlier " + production);
+    }
+    if (grant.may_be_undated) rights.emplace_back("undated");
     if (grant.expires) {
       rights.push_back(fmt::format("{} {:%F %R} UTC",
                                    grant.has_expired(std::time(nullptr)) ? "expired" : "until",
@@ -119,6 +136,10 @@ void add_token(CLI::App& app) {
   scope->add_flag("--view-only", options->view_only, "They may see the whole show, and change nothing")
       ->excludes(productions, watches);
   adding->add_flag("--supervisor", options->grant.supervisor, "They may also break locks and order a start")
+      ->needs(productions);
+  adding
+      ->add_flag("--undated", options->grant.may_be_undated,
+                 "Their commands need no date from another machine, so one that is held up may air late")
       ->needs(productions);
   adding
       ->add_option("--days", options->days,

@@ -157,6 +157,7 @@ void Desk::on_status(MonoTime now, Status& status) {
   add_seats(catalogue_of(show()));
   // A node that is silent cannot say these of itself.
   for (const auto& [id, node] : show().nodes) {
+    if (node.timekeeper) status.add("timekeeper", {{"router", node.name}}, 1);
     std::uint64_t& version = parts_->last_versions[id];
     if (const LinkHealth& health = link(now, id); health.up) version = health.versions.in_use;
     if (version > 0) status.add("peer_show_version", {{"peer", node.name}}, static_cast<double>(version));

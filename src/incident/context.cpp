@@ -63,6 +63,18 @@ std::vector<Id> standbys_for(const Show& show, const Production& production, con
   return standbys;
 }
 
+std::vector<Team> reserves_of(const Show& show, const NodeConfig& router) {
+  std::vector<Team> reserves;
+  for (const auto& [id, production] : show.productions) {
+    std::vector<Id> standbys = standbys_for(show, production, router);
+    if (std::erase(standbys, router.id) == 0) continue;
+    Team& team = reserves.emplace_back(team_of(show, production.routers));
+    team.production = production.name;
+    add_names(show, standbys, team.standbys);
+  }
+  return reserves;
+}
+
 void describe_node(const Show& show, const NodeConfig& witness, const NodeConfig& node, Context& context) {
   context.role = node.role;
   context.has_onlookers = node.site != witness.site && has_onlookers(show, node, witness.site) &&
@@ -95,6 +107,7 @@ void describe_node(const Show& show, const NodeConfig& witness, const NodeConfig
       context.teams.back().production = production.name;
       add_names(show, standbys_for(show, production, node), context.teams.back().standbys);
     }
+    if (context.teams.empty()) context.reserves = reserves_of(show, node);
   }
 }
 

@@ -31,6 +31,8 @@ struct Context {
   std::vector<Team> teams;
   std::vector<std::string> productions;  ///< Whose tokens may see the fact.
   std::vector<std::string> suspects;     ///< What may be behind it, the likeliest first.
+  /// Of a router that holds no seat: the teams in which it could take one. Their standbys are the others.
+  std::vector<Team> reserves;
 };
 
 struct FactId {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <span>
 #include <utility>
 
 #include "show/show.h"
@@ -66,6 +67,23 @@ LinkHistory PathHistory::of(MonoTime now, const std::string& peer) {
   advance(now - kHistoryStep);
   const auto link = links_.find(peer);
   return link == links_.end() ? LinkHistory{peer} : LinkHistory{peer, link->second};
+}
+
+std::vector<Metric> PathHistory::worst_losses() const {
+  constexpr auto kSteps = static_cast<std::size_t>(2min / kHistoryStep);
+  std::vector<Metric> metrics;
+  for (const auto& [peer, paths] : links_) {
+    for (const auto& [path, trace] : paths) {
+      std::uint16_t worst = 0;
+      for (const auto& sample : std::span(trace).last(kSteps)) {
+        if (sample) worst = std::max(worst, sample->loss_per_mille);
+      }
+      if (worst > 0)
+        metrics.push_back(
+            {"path_worst_loss_ratio", {{"peer", peer}, {"path", std::to_string(path)}}, worst / 1000.0});
+    }
+  }
+  return metrics;
 }
 
 void PathHistory::advance(MonoTime now) {

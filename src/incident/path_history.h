@@ -47,6 +47,8 @@ class PathHistory {
  public:
   void add(MonoTime now, const Status& status);
   LinkHistory of(MonoTime now, const std::string& peer);
+  /// `path_worst_loss_ratio`, for each path that has lost any probes in the last two minutes.
+  std::vector<Metric> worst_losses() const;
 
  private:
   void advance(MonoTime now);

@@ -65,7 +65,9 @@ std::vector<Fact> Witness::follow_seats(const Timebase& time, const Show& show) 
     Fact& fact = open.fact;
     if (fact.context.role != Role::kRouter) continue;
     Context context = context_of(show, show.nodes.at(next_id_.node), fact);
-    if (context.role != Role::kRouter || context.teams == fact.context.teams) continue;
+    if (context.role != Role::kRouter ||
+        (context.teams == fact.context.teams && context.reserves == fact.context.reserves))
+      continue;
     if (fact.version > 0 && time.locked) {
       Fact& before = ended.emplace_back(fact);
       ++before.version;

@@ -244,7 +244,7 @@ class Writer {
       sites.insert(first_part(cause->things.front()));
       for (const Team& team : cause->teams_at(time_of(*cause))) protect(team, context.role, time_of(*cause));
       if (context.role == Role::kRouter && cause->teams_at(time_of(*cause)).empty())
-        protect(cause->things.front() + " holds no production's seat.", false);
+        protect_without_seat(*cause);
       else
         is_needed = true;
     }
@@ -319,6 +319,19 @@ class Writer {
       if (incident_.kind != "hub") incident_.title += ", with " + count;
     }
     incident_.remedy = kind_.remedy;
+  }
+
+  void protect_without_seat(const Episode& cause) {
+    protect(cause.things.front() + " holds no production's seat.", false);
+    const ShowTime time = time_of(cause);
+    const auto later =
+        std::ranges::upper_bound(cause.facts.begin() + 1, cause.facts.end(), time, {}, &Fact::start);
+    for (const Team& team : (*std::prev(later))->context.reserves) {
+      const int spares = episodes_.working({.members = team.standbys}, time);
+      protect(fmt::format("{}: {} of 3 routers left, and {}.", team.production, episodes_.working(team, time),
+                          spares == 0 ? "no spare" : counted(spares, "spare")),
+              false);
+    }
   }
 
   void protect(const Team& team, Role role, ShowTime time) {

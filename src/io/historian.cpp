@@ -73,6 +73,8 @@ void Historian::stop() {
 }
 
 void Historian::report(Status& status) const {
+  const auto worst_losses = worst_losses_.get();
+  std::ranges::copy(*worst_losses, std::back_inserter(status.metrics));
   if (const auto cause = save_failure_.get(); !cause->empty())
     status.alarm("incidents_unsaved", self_.name, "This node cannot save incidents: " + *cause + '.');
   if (looks_at_pulse_ >= kLooksForAHungDisk &&
@@ -101,6 +103,7 @@ void Historian::follow(const Look& look) {
   if (std::exchange(show_, look.show) != look.show) sync_.set_show(show_);
   log(alarms_.follow(look.now, look.status.alarms));
   history_.add(look.now, look.status);
+  worst_losses_.publish(history_.worst_losses());
   for (Fact& fact : witness_.follow(look.now, look.time, *show_, look.status)) facts_.add(std::move(fact));
   if (pulse_) note_pulse(look);
   if (look.time.locked) facts_.expire(look.time.show(look.now));

@@ -78,6 +78,7 @@ class Historian {
   FactSync sync_;
   Latest<KnownFacts> known_;
   PathHistory history_;
+  Latest<std::vector<Metric>> worst_losses_;
   std::map<std::pair<Id, std::string>, Fetch> fetches_;
 
   std::optional<PulseFile> pulse_;      ///< Of a router.

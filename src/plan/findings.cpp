@@ -16,6 +16,7 @@
 #include "show/load.h"
 #include "show/seats.h"
 #include "show/shuffles.h"
+#include "show/worker_shortage.h"
 
 namespace framelock {
 namespace {
@@ -230,6 +231,9 @@ Findings examine(const Show& show) {
       examine_sound(show, show.outputs.at(output), findings);
     }
   }
+  for (const WorkerShortage& shortage : find_worker_shortages(show))
+    (shortage.is_overload ? findings.mistakes : findings.warnings).push_back(shortage.text);
+  if (show.name.empty()) findings.mistakes.emplace_back("the show's name must not be empty");
   examine_reach(show, findings);
   examine_capacities(show, findings);
   for (const Id venue : show.venue_order) {

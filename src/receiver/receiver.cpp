@@ -160,6 +160,7 @@ void Receiver::count_handed(MonoTime now) {
     const bool is_starting = counts->frames.front() == 0 &&
                              std::cmp_less(std::reduce(counts->frames.begin(), counts->frames.end()),
                                            show().rate.frames_in(kStartingTime));
+    if (is_starting) counts->starting_frames = counts->frames;
     if (handed.misses_twin) misses_twin_until_ = now + kTwinAlarmHold;
     if (handed.how == PlayoutResult::kPicture || is_starting) continue;
     counts->last_trouble = handed.how;
@@ -237,6 +238,10 @@ void Receiver::on_status(MonoTime now, Status& status) {
     for (std::size_t how = 0; how < kWordings.size(); ++how) {
       status.add("output_frames_total", {{"output", output.name}, {"kind", kWordings[how].label}},
                  static_cast<double>(counts.frames[how]));
+      if (counts.starting_frames[how] > 0) {
+        status.add("output_starting_frames_total", {{"output", output.name}, {"kind", kWordings[how].label}},
+                   static_cast<double>(counts.starting_frames[how]));
+      }
     }
     const Duration delay = show()
                                .productions.at(output.production)

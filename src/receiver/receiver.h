@@ -24,6 +24,8 @@ class Receiver final : public Node {
  private:
   struct Counts {
     std::array<std::uint64_t, 6> frames{};  ///< By PlayoutResult.
+    std::array<std::uint64_t, 6>
+        starting_frames{};  ///< Those of them that were expected, before the first picture.
     PlayoutResult last_trouble{};
     bool lacked_room = false;  ///< At that time.
     MonoTime trouble_until;

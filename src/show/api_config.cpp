@@ -3,11 +3,13 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "show/address_kind.h"
 #include "show/draft.h"
 #include "show/hosts.h"
+#include "show/kept_defaults.h"
 
 namespace framelock {
 namespace {
@@ -76,18 +78,22 @@ PanelConfig read_panels(const Show& show, const Setting& table) {
   return panels;
 }
 
-std::vector<TallyConfig> read_tally(const Show& show, const Setting& tables) {
+/// Only the productions that `count` light the lamps.
+std::vector<TallyConfig> read_tally(const Show& show, const Setting& tables,
+                                    const std::function<bool(Id)>& count) {
   std::vector<TallyConfig> listeners;
   for (const Setting& table : tables.list()) {
     const Address to = table["to"].address();
     if (std::ranges::count(listeners, to, &TallyConfig::to) > 0)
       table["to"].fail("is listed twice: give one entry all its productions");
-    const std::vector<Id>& productions =
+    std::vector<Id>& productions =
         listeners.emplace_back(TallyConfig{to, read_scope(show, table)}).productions;
+    if (productions.empty()) continue;
+    std::erase_if(productions, std::not_fn(count));
     const auto lights_lamps = [&](const auto& output) {
       return output.second.is_on_air && std::ranges::count(productions, output.second.production) > 0;
     };
-    if (!productions.empty() && std::ranges::none_of(show.outputs, lights_lamps))
+    if (std::ranges::none_of(show.outputs, lights_lamps))
       table["productions"].fail("none of their outputs has on_air = true, so no lamp would ever light");
   }
   return listeners;
@@ -101,10 +107,11 @@ void read_camera_numbers(const Show& show, const Setting& table, const std::vect
 void read_venue_tally(Draft& draft, const Setting& table) {
   if (!table["tally"]) return;
   Show& show = draft.show;
-  if (draft.is_on_air_by_default)
+  if (draft.naming_on_air.empty())
     table["tally"].fail("needs to know what viewers see: give those outputs on_air = true");
   const Site& venue = draft.venue(table["name"]);
-  ApiConfig api{.tally = read_tally(show, table["tally"])};
+  const auto says_what_viewers_see = [&](Id production) { return draft.naming_on_air.contains(production); };
+  ApiConfig api{.tally = read_tally(show, table["tally"], says_what_viewers_see)};
   read_camera_numbers(show, table["numbering"], venue.cameras, api);
   for (const Id source : api.cameras) {
     if (show.flows.at(source).site != venue.id)
@@ -113,7 +120,8 @@ void read_venue_tally(Draft& draft, const Setting& table) {
   for (const Id gateway : venue.gateways) show.nodes.at(gateway).api = api;
 }
 
-void read_numbering(const Show& show, const Setting& table, ApiConfig& api) {
+void read_numbering(Draft& draft, const Setting& table, ApiConfig& api) {
+  const Show& show = draft.show;
   std::vector<Id> outputs;
   for (const Id id : show.production_order) {
     std::ranges::copy(show.productions.at(id).outputs, std::back_inserter(outputs));
@@ -121,9 +129,15 @@ void read_numbering(const Show& show, const Setting& table, ApiConfig& api) {
   read_camera_numbers(show, table, show.camera_order, api);
   api.outputs = read_some(table["outputs"], show.outputs, "output", std::move(outputs));
   api.outputs_may_move = table["may_move"].flag(false) || names_each(table["outputs"]);
+  // All desks that list no numbers have the same, so that a panel can go from one to another.
+  if (!table["cameras"] && !api.cameras_may_move)
+    api.cameras = draft.defaults.cameras = keep_numbers(draft.pins.defaults.cameras, api.cameras);
+  if (!table["outputs"] && !api.outputs_may_move)
+    api.outputs = draft.defaults.outputs = keep_numbers(draft.pins.defaults.outputs, api.outputs);
 }
 
-ApiConfig read_api(const Show& show, const Setting& desk, const Address& usual_listen) {
+ApiConfig read_api(Draft& draft, const Setting& desk, const Address& usual_listen) {
+  const Show& show = draft.show;
   ApiConfig api{.listen = desk["listen"].address(usual_listen)};
   const std::string written = desk["listen"].text("");
   if (const std::string host = written.substr(0, written.rfind(':')); is_host_name(host))
@@ -135,15 +149,17 @@ ApiConfig read_api(const Show& show, const Setting& desk, const Address& usual_l
     desk["listen"].fail("beyond loopback, tokens need TLS: give `certificate` and `private_key`");
   }
   if (desk["swp08"]) api.panels = read_panels(show, desk["swp08"]);
-  api.tally = read_tally(show, desk["tally"]);
-  if (desk["swp08"] || desk["tally"]) read_numbering(show, desk["numbering"], api);
+  api.tally = read_tally(show, desk["tally"], [](Id /*production*/) { return true; });
+  if (desk["swp08"] || desk["tally"]) read_numbering(draft, desk["numbering"], api);
   return api;
 }
 
 }  // namespace
 
 bool names_loopback(const std::string& host) {
-  const auto address = Address::parse_ip(host);
+  // A listener on [::] sees its IPv4 clients so.
+  constexpr std::string_view kMapped = "::ffff:";
+  const auto address = Address::parse_ip(host.starts_with(kMapped) ? host.substr(kMapped.size()) : host);
   return address ? is_loopback(*address) : strcasecmp(host.c_str(), "localhost") == 0;
 }
 
@@ -154,7 +170,7 @@ void read_apis(Draft& draft, const Setting& file) {
   for (const Id id : draft.show.node_order) {
     NodeConfig& node = draft.show.nodes.at(id);
     if (node.role != Role::kDesk) continue;
-    node.api = read_api(draft.show, draft.node_tables.at(id), usual_listen);
+    node.api = read_api(draft, draft.node_tables.at(id), usual_listen);
     ++usual_listen.port;
   }
 }

@@ -10,6 +10,7 @@
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/version_mark.h"
+#include "show/worker_shortage.h"
 
 namespace framelock {
 namespace {
@@ -86,11 +87,14 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   const bool is_blind = options.force && why_unreadable(in_force, file);
   const ShowPtr from = is_blind ? to : read_show(in_force, {file});
 
+  if (to->name.empty() && !from->name.empty()) throw InputError("the show's name must not be empty");
   check_new_names(in_force.file, next.file, *from, *to);
   check_delay_changes(*from, *to, options.now.value_or(ShowTime()));
   // Each node follows a name that has moved in its own time, so that is no part of this change.
-  if (!options.is_off_air)
+  if (!options.is_off_air) {
     check_reload(*with_hosts(in_force, file, next.file.hosts, from), *to, nullptr, options.now);
+    if (!options.force) check_workers(*from, *to);  // An overload is better than a dead hub.
+  }
   for (const auto& [id, node] : to->nodes) {
     const NodeConfig* const was = lookup(from->nodes, id);
     // Panels and lamps keep their set-up while a node is stopped, so a restart may not move numbers either.
@@ -105,6 +109,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   next.file.approval.orders_catalogue = options.orders_catalogue;
   next.file.approval.is_forced = options.force;
   if (!options.force) next.file.approval.asked = productions_to_ask(*from, *to);
+  for (const Id production : options.unasked) next.file.approval.asked.erase(production);
   const Edit edit = edit_of(file, next.file.approval, options);
   next.file.edits = edits_after(in_force.file, next.file, edit);
   sign(next.file, key.id, key.key);

@@ -20,6 +20,7 @@ struct ChangeOptions {
   /// The author's word that the file was edited from this version, whatever its mark says.
   std::optional<std::uint64_t> edited_from;
   std::optional<std::uint64_t> number;  ///< Of the version that it is to be, if an order skips to that.
+  std::set<Id> unasked;  ///< Productions that are treated as by `force`, while the others are asked.
 };
 
 struct Change {

@@ -37,10 +37,11 @@ struct Draft {
   std::map<Id, std::filesystem::path> stills_as_written;
   Pins pins;
   std::map<Id, Id> default_hubs;  ///< As Pins::hubs, for this file.
+  KeptDefaults defaults;          ///< Likewise.
   std::map<Id, Setting> node_tables;
-  int sound_channels = 0;  ///< Of synthetic cameras, and of outputs that say nothing of sound.
-  ContentWatch watch;      ///< That of [video].
-  bool is_on_air_by_default = true;
+  int sound_channels = 0;      ///< Of synthetic cameras, and of outputs that say nothing of sound.
+  ContentWatch watch;          ///< That of [video].
+  std::set<Id> naming_on_air;  ///< The productions that give some output `on_air = true`.
   std::set<std::string> source_specific_groups;  ///< As they were claimed.
   std::vector<std::pair<SentStream, Setting>> sent_streams;
   std::vector<std::pair<Id, Setting>> hand_offs;  ///< Each table, with its output.

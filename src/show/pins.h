@@ -23,6 +23,25 @@ struct DestinationNumber {
   bool operator==(const DestinationNumber&) const = default;
 };
 
+/// What a production keeps, whatever other productions do.
+struct ProductionDefaults {
+  std::uint8_t turn = 0;  ///< As in Production.
+  /// Up to release 5.0.0, another production's `on_air` took its outputs off air. They stay so until it puts
+  /// one on air itself.
+  bool is_off_air = false;
+
+  bool operator==(const ProductionDefaults&) const = default;
+};
+
+/// Empty in a version of release 5.0.0 or earlier, whose defaults follow from its text.
+struct KeptDefaults {
+  std::map<Id, ProductionDefaults> productions;
+  /// By their numbers at a desk that lists none. Id{} stands for a number that is free.
+  std::vector<Id> cameras, outputs;
+
+  bool operator==(const KeptDefaults&) const = default;
+};
+
 struct Pins {
   std::array<Id, 3> catalogue{};
   std::map<Id, std::array<Id, 3>> routers;  ///< By production. Its outputs' replicas follow from them.
@@ -34,6 +53,8 @@ struct Pins {
   std::map<Id, Id> hubs;          ///< The home hub of each production that names none.
   std::map<Id, KeyId> departed;   ///< The nodes that files have removed, so that each can still be told so.
   std::map<Id, std::uint32_t> removals;  ///< As in Output, for each that has ever been removed.
+  std::map<Id, std::uint32_t> endings;   ///< As in Show.
+  KeptDefaults defaults;
 
   bool operator==(const Pins&) const = default;
 };

@@ -136,8 +136,7 @@ Id standby_of(const Show& show, const Output& output, Id hub) {
   const auto [one, other] = output.replicas;
   if (distance(one) != distance(other)) return distance(one) > distance(other) ? one : other;
   // Three outputs in a row have each router once in each place, so the place changes only after every third.
-  const auto production = std::ranges::find(show.production_order, output.production);
-  const auto round = (production - show.production_order.begin()) + (turn_of(output.first_name) + 2) / 3;
+  const auto round = show.productions.at(output.production).turn + (turn_of(output.first_name) + 2) / 3;
   return output.replicas.at(round % 2);
 }
 

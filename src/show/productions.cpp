@@ -5,6 +5,7 @@
 
 #include "show/cascade.h"
 #include "show/draft.h"
+#include "show/kept_defaults.h"
 #include "show/placement.h"
 #include "show/seats.h"
 #include "show/shuffles.h"
@@ -189,7 +190,9 @@ Output read_output(Draft& draft, const NamedEntry& entry, const Setting& shared,
         fmt::format("\"{}\" is not one of the three routers of {}", show.name_of(replica), production.name));
   }
 
-  output.is_on_air = table["on_air"].flag(shared["on_air"].flag(draft.is_on_air_by_default));
+  const bool is_on_air_by_default = !draft.naming_on_air.contains(production.id) &&
+                                    !draft.defaults.productions.at(production.id).is_off_air;
+  output.is_on_air = table["on_air"].flag(shared["on_air"].flag(is_on_air_by_default));
   for (const Id receiver :
        table["deliver"] ? read_deliver(draft, table["deliver"], show.sites.at(production.hub)) : receivers) {
     output.deliveries.push_back(read_delivery(show, shared["window_ms"], output, receiver));
@@ -363,10 +366,27 @@ std::set<Id> vacated_routers(const Show& show, const Pins& pins) {
   return vacated;
 }
 
-/// A file that puts no output on air by name means all of them.
+/// A production that puts no output on air by name means all of them.
 bool names_output_on_air(const Setting& production) {
   const auto is_on_air = [](const Setting& table) { return table["on_air"].flag(false); };
   return is_on_air(production) || std::ranges::any_of(production["output"].list(), is_on_air);
+}
+
+/// `tables` are those of the productions that have been placed.
+void keep_defaults(Draft& draft, const std::vector<Setting>& tables) {
+  const std::vector<Id>& order = draft.show.production_order;
+  for (std::size_t place = 0; place < order.size(); ++place) {
+    if (names_output_on_air(tables[place])) draft.naming_on_air.insert(order[place]);
+  }
+  const bool is_off_air = predates_kept_defaults(draft.pins) && !draft.naming_on_air.empty();
+  for (std::size_t place = 0; place < order.size(); ++place) {
+    const ProductionDefaults* const pinned = lookup(draft.pins.defaults.productions, order[place]);
+    ProductionDefaults& defaults = draft.defaults.productions[order[place]];
+    defaults =
+        pinned != nullptr ? *pinned : ProductionDefaults{static_cast<std::uint8_t>(place % 2), is_off_air};
+    if (draft.naming_on_air.contains(order[place])) defaults.is_off_air = false;
+    draft.show.productions.at(order[place]).turn = defaults.turn;
+  }
 }
 
 }  // namespace
@@ -374,12 +394,12 @@ bool names_output_on_air(const Setting& production) {
 void read_productions(Draft& draft, const Setting& file) {
   const auto tables = file["production"].list();
   if (tables.empty()) file["production"].fail("a show needs at least one [[production]]");
-  draft.is_on_air_by_default = std::ranges::none_of(tables, names_output_on_air);
   RouterPlacement placement(draft.show);
   // Routers are dealt in the file's order, so that a new cascade moves none.
   std::vector<Placed> placed;
   placed.reserve(tables.size());
   for (const Setting& table : tables) placed.push_back(place_production(draft, table, placement));
+  keep_defaults(draft, tables);
   for (const std::size_t place : upstream_first(tables)) fill_production(draft, tables[place], placed[place]);
   choose_initial_cameras(draft.show);
   for (auto& [id, output] : draft.show.outputs) {

@@ -43,11 +43,12 @@ void check_node(const NodeConfig& was, const NodeConfig& node) {
 void check_numbers(const Show& next, const NodeConfig& desk, std::string_view key, const std::vector<Id>& was,
                    const std::vector<Id>& now) {
   std::map<Id, std::size_t> old_numbers;
-  for (const Id id : was) old_numbers.emplace(id, old_numbers.size());
+  for (std::size_t number = 0; number < was.size(); ++number) old_numbers.emplace(was[number], number);
   for (std::size_t number = 0; number < now.size(); ++number) {
     const std::size_t* old_number = lookup(old_numbers, now[number]);
-    if (old_number == nullptr || *old_number == number) continue;
-    const auto added = std::ranges::find_if(now, [&](Id id) { return !old_numbers.contains(id); });
+    if (now[number] == Id{} || old_number == nullptr || *old_number == number) continue;
+    const auto added =
+        std::ranges::find_if(now, [&](Id id) { return id != Id{} && !old_numbers.contains(id); });
     const std::string remedy =
         added == now.end() ? fmt::format("list the order that they need in numbering.{}", key)
                            : fmt::format(R"(put what is new at the end, as in numbering.{} = ["*", "{}"])",

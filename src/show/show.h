@@ -231,6 +231,7 @@ struct Production {
   bool are_spares_named = false;  ///< Otherwise each stands in only within its own hub.
   /// Counts the files that have added productions, up to its own. One that is added again is another.
   std::uint64_t added = 1;
+  std::uint8_t turn = 0;  ///< 0 or 1: which of its first output's replicas stands by, if they are as near.
 
   /// A change glides in at a tenth of a period for each frame, so that frames stay in order.
   Duration delay_at(Rate rate, FrameNumber frame) const;
@@ -289,6 +290,8 @@ struct Show {
   /// The show that this version proposes, with the number that it would get. Null if there is none.
   std::shared_ptr<const Show> proposed;
   bool is_proposed_off_air = false;  ///< As Approval::is_off_air.
+  /// By the id of a production's name: how many productions of that name files have removed, if any.
+  std::map<Id, std::uint32_t> endings;
 
   /// The largest UDP payload, which leaves room for IPv6.
   std::size_t packet_bytes() const { return static_cast<std::size_t>(mtu) - 48; }

@@ -25,6 +25,9 @@ Draft read_draft(std::string_view text, const std::filesystem::path& origin, Hos
   draft.reading = reading;
   draft.pins = pins;
   draft.show.name = file["name"].text();
+  // A show that an earlier release founded may have none, and its name cannot change on air.
+  if (draft.show.name.empty() && reading == Reading::kNewFile && pins.routers.empty())
+    file["name"].fail("must not be empty");
   draft.show.secrets = file["secrets"].path("secrets");
   draft.show.rate = file["video"]["fps"].rate(Rate{});
   draft.show.as_run_life = std::chrono::days(file["as_run_days"].count(1, 3660, 30));

@@ -3,6 +3,7 @@
 #include "show/destination_numbers.h"
 #include "show/draft.h"
 #include "show/file_parts.h"
+#include "show/kept_defaults.h"
 #include "show/read_failure.h"
 #include "show/reload.h"
 #include "show/setting.h"
@@ -53,6 +54,11 @@ Pins pins_of(const Draft& draft, const Pins& before) {
             .hubs = draft.default_hubs,
             .departed = before.departed,
             .removals = before.removals};
+  pins.defaults = draft.defaults;
+  pins.endings = before.endings;
+  for (const auto& [id, routers] : before.routers) {
+    if (!show.productions.contains(id)) ++pins.endings[id];
+  }
   std::erase_if(pins.departed, [&](const auto& node) { return show.nodes.contains(node.first); });
   pins.additions = std::max<std::uint64_t>(before.additions, 1);
   for (const auto& [id, production] : show.productions) {
@@ -71,11 +77,15 @@ std::pair<ShowFile, Draft> pack(const std::string& text, const std::filesystem::
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
-  Draft draft = read_draft(text, origin, &hosts, before.pins, reading);
+  Pins pins = before.pins;
+  if (predates_kept_defaults(pins)) pins.defaults = read_if_possible(before, origin).defaults;
+  Draft draft = read_draft(text, origin, &hosts, pins, reading);
   ShowFile file{.text = without_marks(text),
                 .hosts = hosts.to_text(),
                 .pins = pins_of(draft, before.pins),
                 .show_key = before.show_key};
+  // An earlier release's version is still the same file, until its text changes.
+  if (predates_kept_defaults(before.pins) && file.text == before.text) file.pins.defaults = {};
   return {std::move(file), std::move(draft)};
 }
 
@@ -89,6 +99,7 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
   for (const auto& [output_id, removals] : file.pins.removals) {
     if (Output* output = lookup(show.outputs, output_id)) output->removals = removals;
   }
+  show.endings = file.pins.endings;
   show.id = id;
   show.version = number;
   show.digest = 0;
@@ -120,7 +131,10 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
   const Draft old = in_force != nullptr ? read_if_possible(*in_force, file) : Draft{};
   ShowFile before;
   if (in_force != nullptr)
-    before = {.hosts = in_force->hosts, .pins = in_force->pins, .show_key = in_force->show_key};
+    before = {.text = in_force->text,
+              .hosts = in_force->hosts,
+              .pins = in_force->pins,
+              .show_key = in_force->show_key};
   before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());            // 4.0.0 pinned none.
   for (const auto& [id, node] : old.show.nodes) before.pins.departed[id] = node.key();  // Unless it stays.
   auto [packed, draft] = pack(read_text_file(file), file, &before, names);

@@ -65,7 +65,8 @@ std::vector<Buffer> Displays::refresh(MonoTime now, Duration period, const Show&
 }
 
 Buffer Displays::datagram(const Show& show, const std::vector<Id>& sources, std::size_t index) const {
-  return tsl_display(index, told_[index].lamp, index < sources.size() ? show.name_of(sources[index]) : "");
+  const bool has_source = index < sources.size() && sources[index] != Id{};
+  return tsl_display(index, told_[index].lamp, has_source ? show.name_of(sources[index]) : "");
 }
 
 }  // namespace framelock

@@ -335,7 +335,10 @@ TEST(PageBook, DoesNotGrowWithItsEditsAndForgetsNone) {
     book.merge(before);
   }
   EXPECT_EQ(book.pages(), kGoals);
-  EXPECT_LT(encode(book).size(), 100);
+  EXPECT_EQ(book.deleted.size(), kMaxDeletedPages);
+  PageBook standing = book;
+  standing.deleted.clear();
+  EXPECT_LT(encode(standing).size(), 100);
   book.merge(apart);
   EXPECT_EQ(book.pages(), (Pages{*kGoals.begin(), {"Apart", {Id{4}}}}));
 }
@@ -461,6 +464,38 @@ TEST_F(PagesOfAnOperator, ReplaceADamagedFileAtTheNextStart) {
   restart("london/r1");
   run(1s);
   EXPECT_EQ(PageFolder(folder("london/r1")).read(file).pages(), kGoals);
+}
+
+TEST(PageBook, KeepsTheNewestDeletedPagesThroughAnyMerge) {
+  PageBook here;
+  here.edit(kBoth, 1, 1);
+  PageBook there = here;
+  here.edit({{"Goals", {}}}, 2, 1);
+  here.edit({{"Goals", {Id{7}}}}, 3, 1);
+  there.edit({{"Benches", {}}}, 4, 3);
+  PageBook merged = here;
+  merged.merge(there);
+  there.merge(here);
+  EXPECT_EQ(merged, there);
+  const auto restorable = [&] {
+    Pages pages;
+    for (const PageSave& page : merged.restorable()) pages[page.name] = page.cameras;
+    return pages;
+  };
+  EXPECT_EQ(restorable(), kBoth);
+
+  // A renamed page is not deleted, and nor is one that has been brought back.
+  merged.edit({{"Goals", {}}, {"Nets", {Id{7}}}}, 5, 1);
+  merged.edit(kBenches, 6, 1);
+  EXPECT_EQ(restorable(), kGoals);
+
+  for (std::uint32_t number = 0; number < kMaxDeletedPages; ++number) {
+    merged.edit({{std::to_string(number), {Id{100 + number}}}}, 7, 1);
+    merged.edit({{std::to_string(number), {}}}, 7, 1);
+  }
+  merged.merge(here);
+  EXPECT_EQ(restorable().size(), kMaxDeletedPages);
+  EXPECT_FALSE(restorable().contains("Goals"));
 }
 
 }  // namespace

@@ -27,7 +27,8 @@ class LampsOfACascade : public testing::Test {
 
  private:
   ShowPtr show_ =
-      parse_show(small_show() + "[[production]]\nname = \"es\"\noutputs = 1\ndelay_ms = 400\non_air = true");
+      parse_show(small_show() +
+                 "on_air = false\n[[production]]\nname = \"es\"\noutputs = 1\ndelay_ms = 400\non_air = true");
 };
 
 TEST_F(LampsOfACascade, AreDarkForAFeedThatNobodyAirsAndGreenForOneOnPreview) {

@@ -141,7 +141,7 @@ TEST_F(Requests, ATimeThatDoesNotExistIsRefused) {
 
 TEST_F(Requests, AnAllowanceIsSpentAndEarnedBack) {
   Authorizer guard(false);
-  guard.follow({std::make_shared<Grants>(Grants{{"a", {"anna"}}, {"b", {"ben"}}})}, 0);
+  guard.follow({std::make_shared<Grants>(Grants{{"a", {"anna"}}, {"b", {"ben"}}})}, show, 0);
   const MonoTime start(1h);
   guard.admit(start, "a", kRequestBurst);
   EXPECT_THAT(error_of([&] { guard.admit(start, "a", 1); }), HasSubstr("429 rate: anna is over the limit"));

@@ -225,6 +225,21 @@ TEST(FactFile, TheFirstFormatOpensWholeBeforeAndAfterASave) {
   }
 }
 
+TEST(PathHistory, TellsOfLossForTwoMinutes) {
+  PathHistory history;
+  const Labels labels{{"peer", "v1"}, {"path", "2"}};
+  const auto add = [&](Duration at, double loss) {
+    history.add(MonoTime(1h + at), {{{"path_up", labels, 1}, {"path_loss_ratio", labels, loss}}});
+  };
+  add(0s, 0.3);
+  add(110s, 0);
+  ASSERT_EQ(history.worst_losses().size(), 1);
+  EXPECT_EQ(history.worst_losses()[0].labels, labels);
+  EXPECT_DOUBLE_EQ(history.worst_losses()[0].value, 0.3);
+  add(122s, 0);
+  EXPECT_THAT(history.worst_losses(), IsEmpty());
+}
+
 TEST(PathHistory, KeepsTheWorstOfEachStepAndLeavesGaps) {
   PathHistory history;
   const auto add = [&](Duration at, bool up, double delay) {

@@ -46,7 +46,9 @@ test("a spare shows in the seats, and in the protection that is left", async () 
     /seats of world are with .*london\/r4, so leave/,
   );
   await eventually(async () =>
-    (await protectionWithout("london/r3"))?.includes("holds no production's seat"),
+    (await protectionWithout("london/r3"))?.includes(
+      "holds no production's seat.,world: 3 of 3 routers left, and no spare.",
+    ),
   );
   await eventually(async () => (await show.metric("london/r4", "schedule_votes")) === 1);
   await eventually(async () => (await show.metric("london/r4", "catalogue_votes")) === 1);

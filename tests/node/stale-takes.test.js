@@ -110,26 +110,6 @@ for (const scheme of ["http", "https"]) {
       assert.equal((await answer).result, "ack");
     });
 
-    // Nothing in it shows its age. See journal/commands-expire.md.
-    test(
-      "with no date are refused if the network held them up whole",
-      { todo: true, skip: scheme !== "http" },
-      async (context) => {
-        let wait = 0;
-        const relay = net.createServer((near) => {
-          const far = net.connect(8080, show.ip).on("error", () => {});
-          far.pipe(near).on("error", () => {});
-          near.on("data", (bytes) => setTimeout(() => far.write(bytes), wait));
-        });
-        await once(relay.listen(8084, show.ip), "listening");
-        const socket = new WebSocket(`${scheme}://${show.ip}:8084/v1/commands`, access);
-        context.after(() => (socket.terminate(), relay.close()));
-        await once(socket, "message");
-        wait = HELD_MS;
-        assert.equal((await send(socket)).result, "refused");
-      },
-    );
-
     test("on a socket are dated from their first bytes", async (context) => {
       let holds = false;
       const relay = net.createServer((near) => {

@@ -458,7 +458,8 @@ TEST_F(Folder, SharesTheVerdictOnAFileThatAnotherNodeHasProposedAndAsksAgainAtTh
 }
 
 TEST_F(Folder, RefusesAFileThatMovesPanelsNumbersEvenOffAir) {
-  const std::string lit = replaced(first, "desk = {", R"(desk = { tally = { to = "10.2.1.9:8900" },)");
+  const std::string lit =
+      replaced(first, "desk = {", R"(desk = { numbering.cameras = ["*"], tally = { to = "10.2.1.9:8900" },)");
   reload(lit);
   commit();
   for (const std::string& router : kRouters) run_and_stop(router);
@@ -466,7 +467,7 @@ TEST_F(Folder, RefusesAFileThatMovesPanelsNumbersEvenOffAir) {
   edit(five);
   start("london/r1");
   expect_running(lit, "v2/cam1 would go from number 4 to 5");
-  reload(replaced(five, "desk = {", R"(desk = { numbering.cameras = ["*", "v1/cam5"],)"));
+  reload(replaced(five, R"(["*"])", R"(["*", "v1/cam5"])"));
   EXPECT_TRUE(request);
 }
 

@@ -96,7 +96,8 @@ void Api::post_command(const Call& call) {
   const std::string path = call.request.path();
   const auto type_at = path.rfind('/') + 1;
   const std::string type = path.substr(type_at, path.size() - type_at - 1);  // "/v1/takes" makes a take.
-  context_.command(call.token_hash, call.grant, type, parse_object(call.request.body), {call.request.arrived},
+  context_.command(call.token_hash, call.grant, type, parse_object(call.request.body),
+                   {.arrived = call.request.arrived, .is_from_loopback = names_loopback(call.request.peer)},
                    [reply = call.reply](const Json& answer) { reply(http::json_response(200, answer)); });
 }
 

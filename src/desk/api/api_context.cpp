@@ -38,6 +38,7 @@ ApiContext::ApiContext(Desk& desk, const Platform& clock)
 void ApiContext::command(const std::string& token_hash, const Grant& grant, std::string_view type,
                          const Json& body, WayIn way_in, std::function<void(Json)> done) {
   Readings readings = readings_of(desk_handle, grant, type, body);
+  if (!way_in.is_from_loopback) require_date(grant, readings.presses.front());
   for (Press& press : readings.presses) {
     press.connection = way_in.connection;
     press.token_hash = token_hash;

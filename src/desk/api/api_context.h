@@ -28,6 +28,7 @@ struct ApiContext {
   struct WayIn {
     ArrivedAt arrived;
     std::uint64_t connection = 0;  ///< As in Press.
+    bool is_from_loopback = false;
   };
   /// Submits a command, and gives its answer as the API spells it.
   void command(const std::string& token_hash, const Grant& grant, std::string_view type, const Json& body,

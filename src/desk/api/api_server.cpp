@@ -38,6 +38,7 @@ struct ApiServer::Parts {
         tally(context, desk) {
     context.desk_handle.recall(std::move(former_shows));
     follow_admissions();
+    context.desk_handle.on_show = [this] { follow_admissions(); };
     const ApiConfig& config = desk.self().api;
     const auto certificate = http::serve(
         context.thread, {config.listen, config.certificate, config.private_key, protective_headers()}, api);
@@ -56,7 +57,8 @@ struct ApiServer::Parts {
 
   void follow_admissions() {
     const auto admissions = tokens.admissions().get();
-    if (context.authorizer.follow(*admissions, std::time(nullptr))) streams.close_withdrawn();
+    if (context.authorizer.follow(*admissions, context.desk_handle.show(), std::time(nullptr)))
+      streams.close_withdrawn();
     if (context.authorizer.was_ever_confirmed() || context.desk_handle.now() > started + kTokenLease)
       api.open();
   }

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <strings.h>
 
+#include "access/grant_in_show.h"
+
 namespace framelock {
 namespace {
 
@@ -15,16 +17,28 @@ Duration time_to_earn(double requests) { return from_seconds(requests / kRequest
 
 }  // namespace
 
-bool Authorizer::follow(const Admissions& admissions, std::time_t now) {
-  const bool is_same = std::exchange(admissions_, admissions).grants == admissions.grants;
+bool Authorizer::follow(const Admissions& admissions, const ShowPtr& show, std::time_t now) {
+  const bool has_same_tokens = std::exchange(admissions_, admissions).grants == admissions.grants;
+  const bool is_same = std::exchange(show_, show) == show && has_same_tokens;
   if (std::exchange(judged_at_, now) == now && is_same) return false;
   // They are judged afresh, so a clock that had leapt ahead and is put right brings its tokens back.
-  const auto is_current = [&](const auto& entry) { return !entry.second.has_expired(now); };
-  if (is_same && std::ranges::count_if(*admissions.grants, is_current) == std::ssize(grants_)) return false;
-  grants_ = *admissions.grants;
-  std::erase_if(grants_, std::not_fn(is_current));
+  const auto expired = std::ranges::count_if(
+      *admissions.grants, [&](const auto& entry) { return entry.second.has_expired(now); });
+  if (std::exchange(expired_, expired) == expired && is_same) return false;
+  grants_.clear();
+  for (const auto& [hash, issued] : *admissions.grants) {
+    Grant left = grant_in(*show, issued);
+    const bool has_lost_all = left.sights().empty() && !issued.sights().empty();
+    if (!issued.has_expired(now) && !has_lost_all) grants_.emplace_hint(grants_.end(), hash, std::move(left));
+  }
   std::erase_if(paid_until_, [&](const auto& entry) { return grant(entry.first) == nullptr; });
   return true;
+}
+
+std::string_view Authorizer::lapse_of(const std::string& hash) const {
+  const Grant* const issued = lookup(*admissions_.grants, hash);
+  if (issued == nullptr || (grant(hash) != nullptr && *grant(hash) == *issued)) return "";
+  return issued->has_expired(judged_at_) ? "has expired" : "was for an earlier production of the same name";
 }
 
 void Authorizer::check_site(const http::Request& request) const {
@@ -60,9 +74,10 @@ std::string Authorizer::token_hash(const http::Request& request) {
 const Grant& Authorizer::admit(MonoTime now, const std::string& hash, double cost) {
   const Grant* granted = grant(hash);
   if (granted == nullptr) {
+    const std::string_view lapse = lapse_of(hash);
     throw ApiError(401, "bad_token",
-                   has_expired(hash) ? "token: it has expired; `framelock token add` gives a new one"
-                                     : "token: this desk does not know it, or it has been withdrawn");
+                   lapse.empty() ? "token: this desk does not know it, or it has been withdrawn"
+                                 : fmt::format("token: it {}; `framelock token add` gives a new one", lapse));
   }
   MonoTime& paid_until = paid_until_[hash];
   const MonoTime after = std::max(paid_until, now) + time_to_earn(cost);

@@ -17,7 +17,7 @@ class Authorizer {
   explicit Authorizer(bool tls) : tls_(tls) {}
 
   /// Returns whether the grants have changed. `now` is the host's Unix time.
-  bool follow(const Admissions& admissions, std::time_t now);
+  bool follow(const Admissions& admissions, const ShowPtr& show, std::time_t now);
   /// False while this desk may have missed a withdrawal.
   bool is_confirmed(MonoTime now) const { return now < admissions_.confirmed_until; }
   bool was_ever_confirmed() const { return is_confirmed(MonoTime::min()); }
@@ -28,9 +28,8 @@ class Authorizer {
   static std::string token_hash(const http::Request& request);
   /// Null if there is no such token, or no longer.
   const Grant* grant(const std::string& hash) const { return lookup(grants_, hash); }
-  bool has_expired(const std::string& hash) const {
-    return !grants_.contains(hash) && admissions_.grants->contains(hash);
-  }
+  /// Why a token that has not been withdrawn no longer grants all that it did. Empty if it does.
+  std::string_view lapse_of(const std::string& hash) const;
   const auto& grants() const { return grants_; }
   /// Takes `cost` from the allowance of the token's operator.
   const Grant& admit(MonoTime now, const std::string& hash, double cost);
@@ -38,7 +37,9 @@ class Authorizer {
  private:
   bool tls_;
   Admissions admissions_;
-  Grants grants_;  ///< Those of the admissions that have not expired.
+  ShowPtr show_;
+  Grants grants_;               ///< What is left of the admissions, by this time and this show.
+  std::ptrdiff_t expired_ = 0;  ///< How many of the admissions have.
   std::time_t judged_at_ = 0;
   std::map<std::string, MonoTime> paid_until_;  ///< By hash: when the allowance will be whole again.
 };

@@ -49,6 +49,7 @@ void DeskHandle::follow_show(ShowPtr show) {
   if (show == show_) return;
   former_shows_.push_front({show_, now()});
   show_ = std::move(show);
+  on_show();
 }
 
 Snapshot DeskHandle::snapshot() const {

@@ -64,6 +64,9 @@ class DeskHandle {
   void gather_status(std::function<void(const std::shared_ptr<const Statuses>&)> done);
   void fetch_as_run(AsRunRequest request, std::function<void(AsRunResult)> done);
 
+  /// Called as soon as `show` has changed, before anything else reads it.
+  std::function<void()> on_show = [] {};
+
  private:
   void follow_show(ShowPtr show);
 

@@ -180,17 +180,28 @@ Json report_answer(const Show& show, bool is_take, const Answer& answer) {
 }
 
 Json report_pages(const Show& show, const TokenScope& scope, const PageBook& book, bool may_be_old) {
+  const auto list = [&](const std::vector<Id>& cameras, const auto& spell) {
+    Json words = Json::array();
+    for (const Id id : cameras)
+      words.push_back(show.cameras.contains(id) && scope.sees_camera(id) ? Json(spell(id)) : Json());
+    return words;
+  };
+  const auto name_of = [&](Id id) { return show.name_of(id); };
   Json names = Json::object();
   Json ids = Json::object();
   for (const auto& [name, cameras] : book.pages()) {
-    for (const Id id : cameras) {
-      const bool is_seen = show.cameras.contains(id) && scope.sees_camera(id);
-      names[name].push_back(is_seen ? Json(show.name_of(id)) : Json());
-      ids[name].push_back(is_seen ? Json(id_text(id)) : Json());
-    }
+    names[name] = list(cameras, name_of);
+    ids[name] = list(cameras, id_text);
+  }
+  Json deleted = Json::array();
+  for (const PageSave& page : book.restorable()) {
+    deleted.push_back({{"name", page.name},
+                       {"cameras", list(page.cameras, name_of)},
+                       {"ids", list(page.cameras, id_text)}});
   }
   return {{"pages", std::move(names)},
           {"ids", std::move(ids)},
+          {"deleted", std::move(deleted)},
           {"version", fmt::format("{:016x}", book.digest())},
           {"may_be_old", may_be_old}};
 }

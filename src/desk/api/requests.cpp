@@ -6,6 +6,7 @@
 #include <charconv>
 #include <set>
 
+#include "access/grant_in_show.h"
 #include "desk/api/json_text.h"
 #include "show/seats.h"
 #include "show/sources.h"
@@ -322,8 +323,10 @@ void require_supervisor(const Grant& grant, std::string_view deed) {
 }
 
 [[noreturn]] void refuse_production(const Grant& grant, std::string_view name) {
-  throw ApiError(403, "forbidden",
-                 fmt::format("token: {} may not cut the production {:.200}", grant.name, name));
+  throw ApiError(
+      403, "forbidden",
+      fmt::format("token: {} may not cut the production {:.200}{}", grant.name, name,
+                  has_lost_name(grant, std::string(name)) ? "; it was for an earlier one of that name" : ""));
 }
 
 void require_production(const Show& show, const Grant& grant, Id production) {
@@ -477,6 +480,13 @@ Press read_press(const Show& show, const Grant& grant, std::string_view type, co
 Press read_name_and_date(const Show& show, const Grant& grant, const Json& body) {
   Fields fields(body, "");
   return read_name_and_date(show, grant, fields);
+}
+
+void require_date(const Grant& grant, const Press& press) {
+  if (press.pressed_frame || grant.may_be_undated) return;
+  reject("pressed_ms",
+         "a command from another machine needs this or pressed_frame, so that it cannot air late; "
+         "GET /v1/clock gives both, and `framelock token add --undated` gives a token that needs neither");
 }
 
 Json id_in(std::string_view text) {

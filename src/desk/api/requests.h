@@ -34,6 +34,8 @@ Press read_press(const Show& show, const Grant& grant, std::string_view type, co
                  std::optional<FrameNumber> now = {});
 /// Only whose command it is, its number and its date. It is of no production.
 Press read_name_and_date(const Show& show, const Grant& grant, const Json& body);
+/// For a command from another machine. Nothing else shows how long the network has held it up.
+void require_date(const Grant& grant, const Press& press);
 std::vector<Id> read_watch(const Show& show, const Grant& grant, const Json& body);
 /// The outputs whose meters a socket wants.
 std::vector<Id> read_meters(const Show& show, const Grant& grant, const Json& body);

@@ -35,18 +35,19 @@ http::Upgrade Streams::upgrade(const http::Request& request, std::string token_h
                                kMaxSockets));
   }
   const bool asks_protocol = request.header("sec-websocket-protocol").find("framelock") != std::string::npos;
-  return {
-      asks_protocol ? "framelock" : "",
-      [this, token_hash = std::move(token_hash), following = std::move(following)](auto socket) {
-        const auto client = clients_.insert(clients_.end(), {std::move(socket), token_hash, ++clients_ever_});
-        greet(*client, following);
-        return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
-                                  [this, client](const std::string& /*reason*/) {
-                                    viewers_.watch(client->socket, {});
-                                    listeners_.forget(client->socket);
-                                    clients_.erase(client);
-                                  }};
-      }};
+  return {asks_protocol ? "framelock" : "",
+          [this, token_hash = std::move(token_hash), following = std::move(following),
+           is_from_loopback = names_loopback(request.peer)](auto socket) {
+            const auto client = clients_.insert(
+                clients_.end(), {std::move(socket), token_hash, ++clients_ever_, is_from_loopback});
+            greet(*client, following);
+            return http::SocketEvents{[this, client](const std::string& text) { on_message(*client, text); },
+                                      [this, client](const std::string& /*reason*/) {
+                                        viewers_.watch(client->socket, {});
+                                        listeners_.forget(client->socket);
+                                        clients_.erase(client);
+                                      }};
+          }};
 }
 
 void Streams::close_withdrawn() {
@@ -61,8 +62,8 @@ void Streams::dismiss(Client& client) {
   client.following = {};
   watch(client, {});
   listeners_.forget(client.socket);
-  client.socket->close(context_.authorizer.has_expired(client.token_hash) ? "the token has expired"
-                                                                          : "the token has been withdrawn");
+  const std::string_view lapse = context_.authorizer.lapse_of(client.token_hash);
+  client.socket->close(fmt::format("the token {}", lapse.empty() ? "has been withdrawn" : lapse));
 }
 
 void Streams::watch(Client& client, std::vector<Id> cameras, bool is_paced) {
@@ -126,7 +127,8 @@ void Streams::on_message(Client& client, const std::string& text) {
     }
     if (type == "meters") return listeners_.meter(client.socket, read_meters(show, grant, body));
     if (type == "listen") return listeners_.listen(client.socket, read_listen(show, grant, body));
-    context_.command(client.token_hash, grant, type, body, {client.socket->arrived, client.number},
+    context_.command(client.token_hash, grant, type, body,
+                     {client.socket->arrived, client.number, client.is_from_loopback},
                      [id = *id, weak = std::weak_ptr(client.socket)](Json answer) {
                        answer["id"] = id;
                        if (const auto socket = weak.lock()) socket->send(event("answer", std::move(answer)));

@@ -38,6 +38,7 @@ class Streams {
     std::shared_ptr<http::Socket> socket;
     std::string token_hash;
     std::uint64_t number = 0;
+    bool is_from_loopback = false;
     Grant grant;
     Following following;
     std::vector<Id> cameras;  ///< That it watches.

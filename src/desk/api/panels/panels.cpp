@@ -9,10 +9,20 @@ namespace {
 
 constexpr Duration kAnnouncePeriod = 10ms;
 
-/// Whether each number that the two lists share still means the same thing.
+/// Whether each number that the two lists both give out still means the same thing.
 bool agree(const std::vector<Id>& was, const std::vector<Id>& now) {
-  const auto [old, fresh] = std::ranges::mismatch(was, now);
+  const auto [old, fresh] = std::ranges::mismatch(
+      was, now, [](Id one, Id other) { return one == other || one == Id{} || other == Id{}; });
   return old == was.end() || fresh == now.end();
+}
+
+/// Without the numbers that are free.
+template <class Numbers>
+void fill_numbers(Numbers& numbers, const std::vector<Id>& things) {
+  numbers.clear();
+  for (std::size_t number = 0; number < things.size(); ++number) {
+    if (things[number] != Id{}) numbers.emplace(things[number], number);
+  }
 }
 
 /// To a panel, a camera's sound has the camera's number. So has whatever follows that camera.
@@ -39,12 +49,10 @@ Panels::Panels(ApiContext& context) : context_(context) {
 void Panels::follow_show() {
   const ShowPtr old_show = std::exchange(show_, context_.desk_handle.show());
   const auto labels_read = std::exchange(labels_, {});
-  sources_.clear();
-  for (const Id camera : config().cameras) sources_.emplace(camera, sources_.size());
-  destination_numbers_.clear();
+  fill_numbers(sources_, config().cameras);
+  fill_numbers(destination_numbers_, config().outputs);
   productions_.clear();
-  for (const Id output : config().outputs) {
-    destination_numbers_.emplace(output, destination_numbers_.size());
+  for (const auto& [output, number] : destination_numbers_) {
     const Id production = show_->outputs.at(output).production;
     if (std::ranges::count(config().panels.productions, production) > 0) {
       productions_.insert(production);
@@ -135,8 +143,8 @@ std::string Panels::operator_of(const Panel& panel) {
 
 const Output* Panels::output_at(std::size_t destination) const {
   if (destination >= config().outputs.size()) return nullptr;
-  const Output& output = show_->outputs.at(config().outputs[destination]);
-  return productions_.contains(output.production) ? &output : nullptr;
+  const Output* output = lookup(show_->outputs, config().outputs[destination]);
+  return output != nullptr && productions_.contains(output->production) ? output : nullptr;
 }
 
 const std::vector<std::string>& Panels::labels_for(const swp08::Request& request) {
@@ -144,10 +152,11 @@ const std::vector<std::string>& Panels::labels_for(const swp08::Request& request
   if (!labels.empty()) return labels;
   const std::vector<std::string> given = names_of(*show_, config().panels.productions);
   const TokenScope scope(*show_, std::set(given.begin(), given.end()));
-  std::vector<std::string> names =
-      names_of(*show_, request.command == swp08::Command::kSourceNames ? config().cameras : config().outputs);
-  std::ranges::replace_if(
-      names, [&](const std::string& name) { return scope.hides_name(name); }, "");
+  const auto& things = request.command == swp08::Command::kSourceNames ? config().cameras : config().outputs;
+  std::vector<std::string> names = names_of(*show_, things);
+  for (std::size_t number = 0; number < names.size(); ++number) {
+    if (things[number] == Id{} || scope.hides_name(names[number])) names[number].clear();
+  }
   return labels = make_labels(names, show_->labels, request.name_length);
 }
 
@@ -168,7 +177,7 @@ std::optional<Panels::Takes> Panels::takes_of(Crosspoints points) {
     const Output* output = output_at(destination);
     if (output == nullptr) return std::nullopt;
     if (level >= levels_of(*output)) continue;
-    if (source >= config().cameras.size()) return std::nullopt;
+    if (source >= config().cameras.size() || config().cameras[source] == Id{}) return std::nullopt;
     const std::size_t layers = output->initial.size();
     const Id numbered = config().cameras[source];
     Sources& sources = takes[output->production].changes[output->id];
