@@ -16,9 +16,9 @@ const ASK_LOG_MS = 250;
 
 /**
  * `cuts` are those that the line stands for. One that `isFromEvent` has today's names, and gives way to the
- * log's row, which has those of the cut's own time. One that `isInDoubt` is a booking that this page did not see
- * fall due, so only that row can say whether it aired.
- * @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[], command?: string, isFromEvent?: boolean, isInDoubt?: boolean}} Line
+ * log's row, which has those of the cut's own time. If it is of a `booking` that this page did not see fall
+ * due, only that row can say whether it aired.
+ * @typedef {{element: HTMLElement, order: string, moment: Moment | null, cuts: string[], command?: string, isFromEvent?: boolean, booking?: Cut}} Line
  */
 
 export class CutList {
@@ -136,7 +136,8 @@ export class CutList {
       }
       if (missing.length > 0) throw new Error("the log is not whole");
       setText("log-gap", "");
-      if (this.#lines.some(({ isInDoubt }) => isInDoubt)) this.#readIn((this.#askLogInMs *= 2));
+      if (this.#lines.some(({ booking }) => booking && this.#isInDoubt(booking)))
+        this.#readIn((this.#askLogInMs *= 2));
     } catch {
       setText("log-gap", "Some may be missing: the as-run log cannot be read.");
       this.#readIn(RETRY_MS);
@@ -164,11 +165,16 @@ export class CutList {
     const [key, order] = [keyOf(id, cut), this.#orderOf(cut)];
     const isTooOld = order < (this.#lines[LINES - 1]?.order ?? "");
     if (!cut.operator || isTooOld || this.#lines.some(({ cuts }) => cuts.includes(key))) return false;
-    const isInDoubt = this.#isInDoubt(cut);
     this.#add(
-      { order, moment: cut, cuts: [key], isFromEvent: !("output_id" in cut), isInDoubt },
+      {
+        order,
+        moment: cut,
+        cuts: [key],
+        isFromEvent: !("output_id" in cut),
+        booking: cut.exact ? cut : undefined,
+      },
       describeCut(output, cut, before),
-      fateOf(cut, isInDoubt),
+      fateOf(cut, this.#isInDoubt(cut)),
     );
     return true;
   }

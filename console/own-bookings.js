@@ -20,8 +20,8 @@ export class OwnBookings {
 
   /** Gives those that have gone before their time since the last call, in words. @param {Desk} desk */
   follow(desk) {
-    const { connected, grant, show, outputs, periodMs, frame } = desk;
-    if (!connected || !grant || !show || !Number.isFinite(frame)) return [];
+    const { grant, show, outputs, periodMs, frame } = desk;
+    if (!grant || !show || !Number.isFinite(frame)) return [];
     const before = JSON.stringify([...this.#known]);
     const standing = new Set();
     for (const { name, production, live, cuts } of outputs.values()) {

@@ -76,6 +76,7 @@ test("every deleted page can be brought back, in another browser, though its nam
   for (const label of ["Goals (2)", "Benches (1)"]) {
     await second.page.click("#new-page");
     await second.page.selectOption("#deleted-pages", { label });
+    await second.says("#pages", "Goals");
     await second.page.click("#restore-page");
     await second.page.click("#save-page");
     await second.page.waitForSelector("#page-editor", { state: "hidden" });

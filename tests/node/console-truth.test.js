@@ -159,6 +159,10 @@ describe("the console says only what is true", () => {
     await until.fill("2030-01-01T00:00");
     assert.equal(await until.evaluate(objection), "Until is before From.");
     await tab.page.click("#download");
+    await tab.page.waitForSelector("[name=until]:focus");
+    assert.equal(await tab.page.textContent("#downloaded"), "");
+    await until.fill("2030-01-03T00:00");
+    await tab.page.click("#download");
     await tab.says("#downloaded", "Saved");
     await tab.page.click("#as-run-search [type=reset]");
     await tab.page.waitForSelector("#downloaded:empty", { state: "attached" });

@@ -72,9 +72,12 @@ test("a dead production can be overruled, while the others keep what they use", 
   await Promise.all(FAR.map((router) => show.stop(router)));
   assert.equal((await show.take("news/out1", ["v1/cam4"])).result, "ack");
   edit("cameras = 4", "cameras = 3");
-  const refused = apply("--force-on", "far");
-  assert.match(refused.stdout + refused.stderr, /v1\/cam4 is .* on news\/out1/);
-  assert.equal(refused.status, 1);
+  // On a slow machine, news may at first be refused for its silence.
+  await eventually(() => {
+    const { status, stdout, stderr } = apply("--force-on", "far");
+    assert.equal(status, 1);
+    return /v1\/cam4 is .* on news\/out1/.test(stdout + stderr);
+  });
   assert.equal((await show.take("news/out1", ["v1/cam1"])).result, "ack");
   await eventually(() => apply("--force-on", "far").stdout.includes("Applied as version"));
 });
