@@ -25,6 +25,8 @@ class AsRunLog {
     return wording_.sounds_of(production, state.log);
   }
   bool follows_another_log(Id production) const { return followed_.at(production).follows_another_log; }
+  /// Whether the rows of what is acknowledged now are sure to be kept.
+  bool has_room(MonoTime now) const { return waiting_.has_room(now); }
   /// Takes Topic::kAsRun. False if it makes no sense.
   bool on_message(MonoTime now, const Message& message);
   /// Call it in each turn, after `follow`.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "as_run/message.h"
+#include "schedule/machine.h"
 
 namespace framelock {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kMoveEvery = 2s;
 constexpr std::size_t kMaxRows = 50'000;
 /// One step of the schedules' file, which is half the room that the log leaves to it.
 constexpr std::size_t kMaxBytes = 8 << 20;
+/// One part in so many is kept for the rows of commands that have been acknowledged, and have yet to air.
+constexpr std::size_t kReserveShare = 5;
 /// The newest record is written again for each turn's rows, so this bounds that work.
 constexpr std::size_t kRowsOfASheet = 16;
 /// Rows that are piling up share their names more widely, so that more fit.
@@ -143,7 +146,10 @@ WaitingRows::WaitingRows(Node& node, Records& records, AsRunDisk& disk)
 
 void WaitingRows::add(AsRun row) {
   // A record that did not fit would fail the schedules' saves with it.
-  if (rows_.rows().size() >= kMaxRows || bytes_ >= kMaxBytes) return;
+  if (rows_.rows().size() >= kMaxRows || bytes_ >= kMaxBytes) {
+    has_dropped_ = true;
+    return;
+  }
   if (sheets_.empty() || sheets_.back().is_closed) sheets_.push_back({.number = next_sheet_++});
   Sheet& sheet = sheets_.back();
   sheet.rows.push_back(row);
@@ -164,7 +170,13 @@ void WaitingRows::park() {
   }
 }
 
+bool WaitingRows::has_room(MonoTime now) const {
+  return rows_.rows().size() < kMaxRows - kMaxRows / kReserveShare &&
+         bytes_ < kMaxBytes - kMaxBytes / kReserveShare && !has_dropped_ && dropped_at_ < now - kRecordLife;
+}
+
 void WaitingRows::poll(MonoTime now) {
+  if (std::exchange(has_dropped_, false)) dropped_at_ = now;
   park();
   if (!is_moving_ && !sheets_.empty() && (now >= next_move_ || rows_.rows().size() >= kMaxAsRunPage))
     move_to_log(now);

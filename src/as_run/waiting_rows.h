@@ -22,6 +22,8 @@ class WaitingRows {
   /// Puts the new rows in their records.
   void park();
   void poll(MonoTime now);
+  /// False while it is nearly full, and for as long as a command whose row it has dropped may be retried.
+  bool has_room(MonoTime now) const;
   const MemoryLog& rows() const { return rows_; }
 
  private:
@@ -46,6 +48,8 @@ class WaitingRows {
   std::size_t bytes_ = 0;
   bool is_moving_ = false;
   MonoTime next_move_;
+  bool has_dropped_ = false;  ///< Since the last poll.
+  MonoTime dropped_at_ = MonoTime::min();
 };
 
 /// The records in which these rows would wait, by name.

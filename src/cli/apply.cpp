@@ -251,6 +251,7 @@ Version version_to_follow(const ApplyOptions& options, const DeskClient& desk, c
   const std::optional<Version> last = last_known_version(options.file, show);
   Version version = last ? *last : provisional_version(options.file, key.identity());
   version.number = highest_version(desk, std::max<std::uint64_t>(version.number, 1));
+  restore_additions(desk, show, version.file.pins);
   check_stills(show, nullptr);
   fmt::print("The desk has no version of the show, so this goes by what the folder knows.\n");
   return version;
@@ -336,6 +337,7 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
   const std::uint64_t number = print_outcome(next.file, answer);
   mark_applied(options.file, next.file, key.id, number);
   note_version(show.secrets, {key.id, number, next.file});
+  if (options.force) outwait_silent_routers(stranding.silence);
   for (const std::string& production : stranding.productions) {
     if (options.force) {
       order_start(desk, production, stranding.survivors[production], false);

@@ -92,7 +92,8 @@ Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& ope
   std::unique_ptr<NodeProcess> process = open();
   // The store's thread calls back into the router, so it must end first.
   std::optional<Router> router;
-  std::optional<SqliteStore> store(std::in_place, show.self().store, platform, *show.show());
+  std::optional<SqliteStore> store(std::in_place, show.self().store, platform, *show.show(),
+                                   kBootNotesFolder);
   if (const Step step = show.meet(*store); step != Step::kNone) return step;
   if (show.other_show()) {
     store.reset();

@@ -106,6 +106,19 @@ std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known) {
   return highest;
 }
 
+void restore_additions(const DeskClient& desk, const Show& show, Pins& pins) {
+  const json status = json::parse(desk.get("/v1/status?metric=stored_addition").body);
+  for (const json& node : status["nodes"]) {
+    for (const json& metric : node["metrics"]) {
+      const Production* production = lookup_named(show.productions, metric["labels"].value("production", ""));
+      if (node["role"] != "router" || production == nullptr) continue;
+      std::uint64_t& added = pins.added[production->id];
+      added = std::max(added, metric["value"].get<std::uint64_t>());
+      pins.additions = std::max(pins.additions, added);
+    }
+  }
+}
+
 std::uint64_t version_to_outrank(const DeskClient& desk, std::uint64_t in_force) {
   // A router's later version is on its way to the desk, and overtakes the order.
   const auto is_router_ahead = [&](const auto& node) {

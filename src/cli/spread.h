@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/desk_client.h"
+#include "show/pins.h"
 
 namespace framelock {
 
@@ -15,6 +16,9 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
 bool has_no_version(const DeskClient& desk);
 /// The highest that any node runs, and at least `known`.
 std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known);
+/// Routers know from their stores which file added each production. This
+/// raises the pins to that.
+void restore_additions(const DeskClient& desk, const Show& show, Pins& pins);
 /// The number that an order must follow. After a restore, gateways and receivers may have a later one than
 /// any router or desk, and would take no version below it.
 std::uint64_t version_to_outrank(const DeskClient& desk, std::uint64_t in_force);

@@ -1,3 +1,4 @@
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include <set>
@@ -7,6 +8,7 @@
 #include "cli/desk_client.h"
 #include "cli/stranding.h"
 #include "desk/start_orders.h"
+#include "time/timecode.h"
 
 namespace framelock {
 namespace {
@@ -30,12 +32,43 @@ std::set<std::string> obstacles(const json& status, const std::string& productio
   return found;
 }
 
+/// What the order would start from, and so what it gives up. Empty for a production that runs.
+std::string describe_loss(const DeskClient& desk, const std::string& production) {
+  const json status =
+      json::parse(desk.get("/v1/status?metric=schedule_on_time&metric=schedule_stopped_at_seconds").body);
+  std::optional<std::pair<double, std::string>> latest;
+  for (const json& node : status.at("nodes")) {
+    for (const json& metric : node.at("metrics")) {
+      if (metric.at("labels").at("production") != production) continue;
+      const std::pair<double, std::string> figure(metric.at("value").get<double>(),
+                                                  node.at("name").get<std::string>());
+      if (metric.at("name") == "schedule_stopped_at_seconds") {
+        latest = std::max(latest.value_or(figure), figure);
+      } else if (figure.first == 1) {
+        return "";
+      }
+    }
+  }
+  if (!latest) {
+    return fmt::format(
+        "No router that answers has a schedule of {}. It begins on the show file's initial cameras, with "
+        "none of its bookings or locks, and its as-run log may be missing.",
+        production);
+  }
+  const Timecode stopped = timecode_of({.frames = 1}, static_cast<FrameNumber>(latest->first));
+  return fmt::format(
+      "The latest schedule of {} is that of {}, from {} {:%T} UTC. It lacks whatever was acknowledged after "
+      "that.",
+      production, latest->second, stopped.date(), stopped.second);
+}
+
 }  // namespace
 
 void order_start(const DeskClient& desk, const std::string& production, const std::string& survivor,
                  bool as_json) {
   json order{{"production", production}};
   if (!survivor.empty()) order["survivor"] = survivor;
+  const std::string loss = describe_loss(desk, production);
   json answer = desk.post("/v1/starts", order);
   const std::string name = answer.at("production");
   const std::string query =
@@ -50,11 +83,13 @@ void order_start(const DeskClient& desk, const std::string& production, const st
     std::this_thread::sleep_for(kBetweenLooks);
 
   answer["live"] = has_started;
+  if (has_started && !loss.empty()) answer["loss"] = loss;
   if (!has_started)
     answer["obstacles"] = obstacles(json::parse(desk.get("/v1/status?metric=none").body), name);
   if (as_json) {
     fmt::print("{}\n", answer.dump());
   } else if (has_started) {
+    if (!loss.empty()) fmt::print("{}\n", loss);
     fmt::print("{} is live\n", name);
   } else {
     fmt::print("{} has not started, and the order has lapsed. Give it again once this is mended:\n", name);
@@ -74,9 +109,10 @@ void add_start(CLI::App& app) {
   const CLI::Option* production = command->add_option("production", "Such as world")->required();
   command->callback([=] {
     const auto name = production->as<std::string>();
-    const std::string survivor = lone_survivor(*desk, name);
+    const Attendance attendance = find_attendance(*desk, name);
     order_catalogue_if_it_waits(*desk, name);
-    order_start(*desk, name, survivor, as_json->count() > 0);
+    outwait_silent_routers(attendance.silence);
+    order_start(*desk, name, attendance.lone_survivor, as_json->count() > 0);
   });
 }
 

@@ -11,8 +11,6 @@ namespace {
 constexpr const char* kRecord = "show/answered";
 constexpr const char* kEndedRecord = "show/answered-before";
 constexpr std::size_t kMostEnded = 1000;
-/// In a burst, many answers share a sync.
-constexpr Duration kBetweenSaves = 200ms;
 constexpr std::size_t kMostNamed = 32;
 constexpr Duration kAlarmLasts = 10min;
 
@@ -42,6 +40,7 @@ AnswerWitness::AnswerWitness(Node& node, Records& records)
     : node_(node),
       records_(records),
       note_(decode<Note>(records.get(kRecord).value_or(Buffer())).value_or(Note())),
+      saved_(note_),
       ended_(decode<decltype(ended_)>(records.get(kEndedRecord).value_or(Buffer()))
                  .value_or(decltype(ended_)())) {}
 
@@ -64,6 +63,11 @@ void AnswerWitness::note(Id production, const schedule::Milestone& answered) {
   if (answered.generation.era != noted.generation.era) keep_as_ended(noted);
   noted = answered;
   is_unsaved_ = true;
+}
+
+bool AnswerWitness::has_saved(Id production, const schedule::Milestone& answered) const {
+  const schedule::Milestone* saved = lookup(saved_, production);
+  return answered <= (saved != nullptr ? *saved : schedule::Milestone{});
 }
 
 std::string AnswerWitness::describe(const std::string& operator_name, const Action& action) const {
@@ -98,7 +102,8 @@ void AnswerWitness::add_status(MonoTime now, Status& status) const {
   }
 }
 
-void AnswerWitness::on_inquiry(MonoTime now, Id router, const schedule::Inquiry& inquiry) {
+void AnswerWitness::on_inquiry(MonoTime now, Id router, const schedule::Inquiry& inquiry,
+                               schedule::Sighting sighting) {
   schedule::Milestone& noted = note_[inquiry.production];
   if (inquiry.correction && inquiry.correction->given_up == noted) {
     give_up(now, inquiry.production, inquiry.correction->lineage);
@@ -106,20 +111,28 @@ void AnswerWitness::on_inquiry(MonoTime now, Id router, const schedule::Inquiry&
     noted = inquiry.correction->answered;
     is_unsaved_ = true;
   }
+  if (noted.generation == schedule::Generation{}) note(inquiry.production, inquiry.running);
   node_.send(now, router, Topic::kTestimony,
              schedule::Testimony{inquiry.production, inquiry.process, inquiry.sent,
-                                 node_.seatings().of(inquiry.production), noted},
+                                 node_.seatings().of(inquiry.production), noted, sighting},
              Haste::kPrompt);
 }
 
-MonoTime AnswerWitness::poll(MonoTime now) {
-  if (!is_unsaved_) return kNever;
-  if (now < save_at_) return save_at_;
-  save_at_ = now + kBetweenSaves;
-  if (is_saving_->exchange(true)) return save_at_;
-  is_unsaved_ = false;
-  records_.put(kRecord, encode(note_), [is_saving = is_saving_] { *is_saving = false; });
-  return kNever;
+bool AnswerWitness::poll() {
+  const bool has_ended = saving_ && has_save_ended_->exchange(false);
+  if (has_ended) {
+    saved_ = *std::move(saving_);
+    saving_.reset();
+  }
+  if (!saving_ && std::exchange(is_unsaved_, false)) {
+    saving_ = note_;
+    records_.put(kRecord, encode(note_),
+                 [ended = has_save_ended_, &thread = node_.host().port(kControlThread)] {
+                   *ended = true;
+                   thread.wake();
+                 });
+  }
+  return has_ended;
 }
 
 }  // namespace framelock

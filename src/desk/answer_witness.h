@@ -10,19 +10,22 @@
 namespace framelock {
 
 /// A desk's note of how far each production had come when it last answered. Routers ask for it before they
-/// start. It is saved after the answer is given, so that no take waits for this disk.
+/// start.
 class AnswerWitness {
  public:
   AnswerWitness(Node& node, Records& records);
 
   void note(Id production, const schedule::Milestone& answered);
+  /// Whether a power cut would leave a note that covers it.
+  bool has_saved(Id production, const schedule::Milestone& answered) const;
   /// The words for a command, which `note_acknowledged` takes once `note` has had the reply.
   std::string describe(const std::string& operator_name, const Action& action) const;
   void note_acknowledged(Id production, std::string command, FrameNumber frame);
-  void on_inquiry(MonoTime now, Id router, const schedule::Inquiry& inquiry);
+  void on_inquiry(MonoTime now, Id router, const schedule::Inquiry& inquiry, schedule::Sighting sighting);
   /// The present notes, and the last of each history that an order or a start on old disks has ended.
   std::vector<schedule::Milestone> milestones() const;
-  MonoTime poll(MonoTime now);
+  /// Returns whether a save has ended, which wakes the control thread. In a burst, many answers share one.
+  bool poll();
   void add_status(MonoTime now, Status& status) const;
 
  private:
@@ -43,12 +46,13 @@ class AnswerWitness {
   Node& node_;
   Records& records_;
   Note note_;
+  Note saved_;
+  std::optional<Note> saving_;
   std::vector<schedule::Milestone> ended_;
   std::map<Id, std::deque<AcknowledgedCommand>> acknowledged_;  ///< The last few of each production.
   std::map<Id, GivenUpCommands> given_up_;
   bool is_unsaved_ = false;
-  MonoTime save_at_ = MonoTime::min();
-  std::shared_ptr<std::atomic<bool>> is_saving_ = std::make_shared<std::atomic<bool>>(false);
+  std::shared_ptr<std::atomic<bool>> has_save_ended_ = std::make_shared<std::atomic<bool>>(false);
 };
 
 }  // namespace framelock

@@ -251,6 +251,7 @@ DeskCommands::Done DeskCommands::land(std::uint64_t turn) {
   InFlight flight = std::move(in_flight_.extract(turn).mapped());
   turns_.erase({key_of(flight.command), turn});
   order_.remove(turn);
+  unnoted_.erase(turn);
   leave_window(flight);
   return std::move(flight.done);
 }
@@ -262,12 +263,51 @@ void DeskCommands::on_replies(const Replies& replies) {
     flight->is_decided = true;
     leave_window(*flight);
   }
-  for (const Answer& answer : replies.answers) {
-    std::vector<Done> waiting;
-    for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key;)
-      waiting.push_back(land((at++)->second));
-    for (const Done& done : waiting) finish(answer, done);
+  for (const Answer& answer : replies.withheld) note_decided(answer.key, answer.reason);
+  if (replies.is_on_every_disk) {
+    give_unnoted([&](const Unnoted& each) {
+      return each.production == replies.production &&
+             each.answered.generation == replies.answered.generation && each.answered <= replies.answered;
+    });
   }
+  const bool is_safe = replies.is_on_every_disk || witness_.has_saved(replies.production, replies.answered);
+  for (const Answer& answer : replies.answers) {
+    if (is_safe || answer.result == Result::kUnknown) {
+      give(answer);
+    } else if (const auto at = turns_.lower_bound({answer.key, 0});
+               at != turns_.end() && at->first == answer.key) {
+      unnoted_.try_emplace(at->second, Unnoted{answer, replies.production, replies.answered});
+      note_decided(answer.key, Reason::kUnnoted);
+    }
+  }
+}
+
+void DeskCommands::on_noted() {
+  give_unnoted([&](const Unnoted& each) { return witness_.has_saved(each.production, each.answered); });
+}
+
+void DeskCommands::note_decided(const CommandKey& key, Reason why_unknown) {
+  for (auto at = turns_.lower_bound({key, 0}); at != turns_.end() && at->first == key; ++at) {
+    InFlight& flight = in_flight_.at(at->second);
+    flight.is_decided = true;
+    flight.why_unknown = why_unknown;
+    leave_window(flight);
+  }
+}
+
+void DeskCommands::give(const Answer& answer) {
+  std::vector<Done> waiting;
+  for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key;)
+    waiting.push_back(land((at++)->second));
+  for (const Done& done : waiting) finish(answer, done);
+}
+
+void DeskCommands::give_unnoted(const std::function<bool(const Unnoted&)>& is_safe) {
+  std::vector<Answer> answers;
+  for (const auto& [turn, each] : unnoted_) {
+    if (is_safe(each)) answers.push_back(each.answer);
+  }
+  for (const Answer& answer : answers) give(answer);
 }
 
 void DeskCommands::retry(MonoTime now) {
@@ -284,7 +324,8 @@ void DeskCommands::retry(MonoTime now) {
 
 MonoTime DeskCommands::poll(MonoTime now) {
   while (!in_flight_.empty() && now >= in_flight_.begin()->second.expires) {
-    const Answer none{key_of(in_flight_.begin()->second.command), Result::kUnknown, Reason::kNoAnswer};
+    const Answer none{key_of(in_flight_.begin()->second.command), Result::kUnknown,
+                      in_flight_.begin()->second.why_unknown};
     answered_here_.emplace_back(none, land(in_flight_.begin()->first));
   }
   for (const auto& [answer, done] : std::exchange(answered_here_, {})) finish(answer, done);

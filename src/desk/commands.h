@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "desk/answer_witness.h"
 #include "desk/command_order.h"
 #include "desk/command_window.h"
 #include "desk/desk.h"
@@ -14,10 +15,13 @@ class DeskCommands {
  public:
   using Done = std::function<void(const Answer&)>;
 
-  DeskCommands(Node& node, const TokenSync& tokens) : node_(node), tokens_(tokens) {}
+  DeskCommands(Node& node, const TokenSync& tokens, const AnswerWitness& witness)
+      : node_(node), tokens_(tokens), witness_(witness) {}
 
   void submit(MonoTime now, Press press, Done done);
   void on_replies(const Replies& replies);
+  /// The witness has saved its note.
+  void on_noted();
   MonoTime poll(MonoTime now);
   void add_status(Status& status) const;
 
@@ -35,6 +39,14 @@ class DeskCommands {
     std::string token_hash;
     Duration interval{};      ///< Between tries. Zero until the first.
     bool is_decided = false;  ///< Only its answer is still to come.
+    Reason why_unknown = Reason::kNoAnswer;
+  };
+  /// An answer that is on only two disks. If one of those went back, the other two routers would start
+  /// without it.
+  struct Unnoted {
+    Answer answer;
+    Id production{};
+    schedule::Milestone answered;
   };
   struct SeenTake {
     CommandKey key;
@@ -54,13 +66,19 @@ class DeskCommands {
                   Haste haste);
   void retry(MonoTime now);
   void leave_window(const InFlight& flight);
+  /// Its answer is known or withheld, so later commands need not wait for it.
+  void note_decided(const CommandKey& key, Reason why_unknown);
+  void give(const Answer& answer);
+  void give_unnoted(const std::function<bool(const Unnoted&)>& is_safe);
   /// Takes it out of flight.
   Done land(std::uint64_t turn);
   void finish(const Answer& answer, const Done& done);
 
   Node& node_;
   const TokenSync& tokens_;
+  const AnswerWitness& witness_;
   Flights in_flight_;
+  std::map<std::uint64_t, Unnoted> unnoted_;  ///< By turn. Each is in flight.
   std::set<std::pair<CommandKey, std::uint64_t>>
       turns_;  ///< A client's retry may find its first try still here.
   CommandOrder order_;

@@ -15,8 +15,8 @@ namespace framelock {
 struct Desk::Parts {
   explicit Parts(Node& node)
       : tokens(node),
-        commands(node, tokens),
         witness(node, node.records()),
+        commands(node, tokens, witness),
         views(node),
         orders(node),
         air(node),
@@ -36,7 +36,8 @@ struct Desk::Parts {
     } else if (message.topic == Topic::kInquiry) {
       const auto inquiry = decode<schedule::Inquiry>(message.body);
       if (!inquiry) return false;
-      witness.on_inquiry(now, message.from, *inquiry);
+      if (inquiry->wants_sighting) views.watch(now, inquiry->production);
+      witness.on_inquiry(now, message.from, *inquiry, views.sighting(now, inquiry->production));
     } else if (message.topic == Topic::kView) {
       auto bulletin = decode<ViewMessage>(message.body);
       if (!bulletin) return false;
@@ -60,8 +61,8 @@ struct Desk::Parts {
   }
 
   TokenSync tokens;
-  DeskCommands commands;
   AnswerWitness witness;
+  DeskCommands commands;
   DeskViews views;
   StartOrders orders;
   AirWatch air;
@@ -130,10 +131,11 @@ void Desk::on_message(MonoTime now, const Message& message) {
 }
 
 MonoTime Desk::on_poll(MonoTime now) {
+  if (parts_->witness.poll()) parts_->commands.on_noted();
   return std::min({parts_->commands.poll(now), parts_->views.poll(now), parts_->air.poll(now),
                    parts_->sound.poll(now), parts_->pages.poll(now), parts_->statuses.poll(now),
                    parts_->as_run.poll(now), parts_->proxies.poll(now), parts_->tokens.poll(now),
-                   parts_->orders.poll(now, shared_views()), parts_->witness.poll(now)});
+                   parts_->orders.poll(now, shared_views())});
 }
 
 void Desk::on_status(MonoTime now, Status& status) {

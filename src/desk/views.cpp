@@ -38,6 +38,12 @@ MonoTime DeskViews::known_at(Id production) const {
   return following != nullptr ? following->since + kLiveFor : kNever;
 }
 
+schedule::Sighting DeskViews::sighting(MonoTime now, Id production) const {
+  const Following* following = lookup(following_, production);
+  if (following != nullptr && now < following->live_until) return schedule::Sighting::kRunning;
+  return now >= known_at(production) ? schedule::Sighting::kStopped : schedule::Sighting::kUnknown;
+}
+
 void DeskViews::watch_all(MonoTime now, std::function<void(const Views&)> done) {
   for (const auto& production : node_.show().productions) watch(now, production.first);
   waiting_.push_back(std::move(done));

@@ -2,6 +2,7 @@
 
 #include "desk/desk.h"
 #include "desk/view_copy.h"
+#include "schedule/testimony.h"
 
 namespace framelock {
 
@@ -15,6 +16,8 @@ class DeskViews {
   void watch(MonoTime now, Id production);
   /// From then on, the view of one that is being watched is live if the production runs.
   MonoTime known_at(Id production) const;
+  /// It is kUnknown for a production that has not been watched for long enough.
+  schedule::Sighting sighting(MonoTime now, Id production) const;
   void watch_all(MonoTime now, std::function<void(const Views&)> done);
   void on_pulse(MonoTime now, Id production, Heartbeat heartbeat);
   MonoTime poll(MonoTime now);

@@ -161,6 +161,10 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Check each output's camera, bookings and lock, and make again what is missing."},
     {"schedule_superseded", kSchedule, kProduct, kAtRisk, "{} has been started on other routers",
      "Use a desk that reaches those routers, and mend the network between the hubs."},
+    {"schedule_isolated", kSchedule, kProduct, kAtRisk,
+     "The routers of {} are cut off, and acknowledge nothing",
+     "Mend the link to a venue or to the other routers. If it has been moved, use a desk that reaches its "
+     "new routers."},
     {"store_cloned", kSetup, kSubject, kAtRisk, "Two machines have run as {} on clones of one disk",
      "Keep the one that has exited off, or empty its store before it starts again."},
     {"schedule_stalled", kSchedule, kProduct, kAtRisk, "The schedule of {} stalls",

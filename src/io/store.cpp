@@ -30,7 +30,8 @@ Descriptor lock_directory(const std::filesystem::path& directory) {
 
 }  // namespace
 
-SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show)
+SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show,
+                         const std::filesystem::path& boot_notes)
     : path_(directory / kStoreFileName),
       corrupt_path_(directory / "schedule.db.corrupt"),
       platform_(platform),
@@ -55,6 +56,7 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
   }
   records_ = saved_records_;
   look_for_marker();
+  if (!boot_notes.empty()) boot_note_.emplace(boot_notes, directory, records_.get(kSerialRecord));
   as_run_.emplace(as_run_folder, platform_);
   writer_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   set_urgency(Urgency::kRouting, writer_.native_handle());
@@ -96,6 +98,11 @@ schedule::Stored SqliteStore::load(Id production) {
     if (waiting.save && waiting.production == production) stored.add(*waiting.save);
   }
   return stored;
+}
+
+bool SqliteStore::is_as_left(Id production) const {
+  const std::scoped_lock lock(mutex_);
+  return boot_note_ && boot_note_->vouches_for(production);
 }
 
 void SqliteStore::save(Id production, schedule::Save save, std::function<void()> done) {
@@ -154,10 +161,14 @@ void SqliteStore::save_waiting(std::unique_lock<std::mutex>& lock) {
   }
   ++syncs_;
   last_sync_ = platform_.now() - began;
+  std::set<Id> running;
   for (const Waiting& saved : saves) {
     waiting_.pop_front();
     if (saved.save) contents_[saved.production].add(*saved.save);
+    // A member saves a ledger only once it has joined.
+    if (saved.save && saved.save->snapshot) running.insert(saved.production);
   }
+  if (boot_note_) boot_note_->count_commit(running);
   lock.unlock();
   for (const Waiting& saved : saves) {
     if (saved.record) saved_records_.put(saved.record->name, saved.record->value);
@@ -177,6 +188,7 @@ std::string SqliteStore::write(const std::deque<Waiting>& saves) try {
     for (const auto& [name, value] : saved_records_.entries()) file_->add({name, value});
   }
   if (is_marker_new) file_->add({std::string(kMarkerRecord), marker_});
+  if (boot_note_) file_->add({std::string(kSerialRecord), boot_note_->next_serial()});
   for (const Waiting& waiting : saves)
     waiting.save ? file_->add(waiting.production, *waiting.save) : file_->add(*waiting.record);
   file_->commit();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "io/as_run_store.h"
+#include "io/boot_note.h"
 #include "io/descriptor.h"
 #include "io/platform.h"
 #include "io/store_file.h"
@@ -18,10 +19,13 @@ class SqliteStore final : public schedule::Store {
  public:
   /// Makes the directory if need be. Throws if it is locked, unreadable or of an unknown version. A corrupt
   /// file is set aside: at the start the schedules of `show` count as lost, and later they are written again
-  /// from memory. `show` also gives names to what an older format held.
-  SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show);
+  /// from memory. `show` also gives names to what an older format held. It keeps a BootNote in `boot_notes`,
+  /// unless that is empty.
+  SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show,
+              const std::filesystem::path& boot_notes = {});
 
   schedule::Stored load(Id production) override;
+  bool is_as_left(Id production) const override;
   void save(Id production, schedule::Save save, std::function<void()> done) override;
   std::optional<Buffer> get(std::string_view name) const override;
   std::vector<std::string> names(std::string_view prefix) const override;
@@ -60,6 +64,7 @@ class SqliteStore final : public schedule::Store {
       contents_;         ///< As on disk, so a load never waits. Only the writer changes it.
   RecordTable records_;  ///< With the saves that still wait.
   std::deque<Waiting> waiting_;
+  std::optional<BootNote> boot_note_;  ///< Only the writer changes it.
   std::string failure_;
   std::uint64_t syncs_ = 0;
   std::uint64_t failures_ = 0;

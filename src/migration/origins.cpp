@@ -1,5 +1,7 @@
 #include "migration/origins.h"
 
+#include "schedule/vouching.h"
+
 namespace framelock::migration {
 namespace {
 
@@ -28,7 +30,9 @@ const schedule::Ledger& choose_ledger(std::span<const schedule::Ledger* const> l
 bool may_be_mixed(std::span<const schedule::Ledger* const> ledgers) {
   const schedule::Ledger& chosen = choose_ledger(ledgers);
   const auto is_foreign = [&](const schedule::Ledger* other) {
-    return has_history(other) && origin_of(other) != origin_of(&chosen);
+    const Duration apart = other->state.rate.capture(other->next) - chosen.state.rate.capture(chosen.next);
+    return has_history(other) &&
+           (other->generation != chosen.generation || std::chrono::abs(apart) > schedule::kVouchingAllowance);
   };
   // A generation that acknowledged anything is on two disks, so at most one can be from before it.
   const auto never_saw_it = [&](const schedule::Ledger* other) {

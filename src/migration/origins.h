@@ -16,7 +16,8 @@ schedule::Generation with_origin(schedule::Generation generation, std::uint32_t 
 /// migrated or empty, and there is at least one.
 const schedule::Ledger& choose_ledger(std::span<const schedule::Ledger* const> ledgers);
 
-/// Whether these cannot all be sound disks of one show. Only an engineer can then say which is the show's.
+/// False only if those that have run were stopped together, in one generation. Any other may have run a
+/// rehearsal, and only an engineer can say so.
 bool may_be_mixed(std::span<const schedule::Ledger* const> ledgers);
 
 }  // namespace framelock::migration

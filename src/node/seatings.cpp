@@ -151,6 +151,15 @@ std::vector<std::string> Seatings::lost_by(const Pins& pins, const Approval& app
   };
   for (const auto& [id, production] : running.productions) {
     if (pins.routers.contains(id) && !approval.is_forced) check(production);
+    // `has_ended` may have taken its seats for those of an addition that a restore undid.
+    const bool are_unknown = catalogue_era_of(running.version) > 2 && of(id) == Seating{};
+    if (const Routers* next = lookup(pins.routers, id);
+        are_unknown && next != nullptr && !approval.is_forced &&
+        !std::ranges::is_permutation(*next, production.wanted)) {
+      losses.push_back(fmt::format(
+          "it is not known which routers hold {}, so a move could take it off air, until an order",
+          production.name));
+    }
   }
   check(catalogue_of(running));
   return losses;

@@ -13,7 +13,7 @@ Era kept_era(const Records& records, Id id) {
 
 }  // namespace
 
-schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
+schedule::MemberSetup setup_of_member(Node& node, const schedule::Store& store, Id id, Rate rate,
                                       std::function<CommandBatch(FrameNumber tick)> batch_for) {
   return {.production = id,
           .node = node.self().id,
@@ -21,7 +21,8 @@ schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
           .random = [&host = node.host()] { return host.random(); },
           .batch_for = std::move(batch_for),
           .choose_migrated = migration::choose_ledger,
-          .may_be_mixed = migration::may_be_mixed};
+          .may_be_mixed = migration::may_be_mixed,
+          .is_disk_as_left = store.is_as_left(id)};
 }
 
 schedule::Stored load_schedule(schedule::Store& store, const Production& production) {

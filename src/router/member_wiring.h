@@ -6,7 +6,7 @@
 
 namespace framelock {
 
-schedule::MemberSetup setup_of_member(Node& node, Id id, Rate rate,
+schedule::MemberSetup setup_of_member(Node& node, const schedule::Store& store, Id id, Rate rate,
                                       std::function<CommandBatch(FrameNumber tick)> batch_for);
 
 /// Without the schedule of an earlier production that had its name.

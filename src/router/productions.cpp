@@ -34,6 +34,11 @@ bool take(const Message& message, const auto& use) {
   return body.has_value();
 }
 
+/// For a recovery from a folder that does not know which of its files added each production.
+void add_addition(const Production& production, std::uint64_t added, Status& status) {
+  if (added > 1) status.add("stored_addition", {{"production", production.name}}, static_cast<double>(added));
+}
+
 }  // namespace
 
 Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& store)
@@ -277,6 +282,12 @@ void Productions::on_status(MonoTime now, Status& status) {
   for (const auto stills = outlook_.stills(); const auto& [id, fault] : stills->faults)
     status.alarm("still_unreadable", node_.show().name_of(id), fault);
   if (keeper_) keeper_->member().add_status(now, status);
+  for (const auto& [id, production] : node_.show().productions) {
+    if (members_.contains(id)) add_addition(production, production.added, status);
+    // One that has never run has the last era before its first.
+    if (node_.show().version == 0)
+      add_addition(production, (store_.load(id).papers.era + 1) / first_era(1), status);
+  }
   store_.add_status(status);
   as_run_.add_status(status);
   status.add("malformed_messages_total", {{"part", "productions"}}, static_cast<double>(bad_messages_));

@@ -149,6 +149,15 @@ std::string explain(Reason reason) {
       return "the desk has not locked to show time";
     case Reason::kDeskBusy:
       return "the desk has too many commands waiting for answers";
+    case Reason::kIsolated:
+      return "its routers have obeyed it, but reach no venue, and others may have been ordered to take their "
+             "place";
+    case Reason::kReplaced:
+      return "its routers have obeyed it, but others have been ordered to take their place";
+    case Reason::kLogFull:
+      return "its routers have obeyed it, but have no room for the as-run log";
+    case Reason::kUnnoted:
+      return "its routers have decided it, but neither the third one's disk nor the desk's has saved that";
     case Reason::kSuperseded:
       return "another cut has landed since the one that the fallback would replace";
     case Reason::kNothingOnPreview:

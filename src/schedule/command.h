@@ -226,6 +226,11 @@ enum class Reason : std::uint8_t {
   kHeldUp,  ///< It has expired.
   kLeaving,
   kSeveralBookings,
+  // Of an unknown result, for a command that was obeyed.
+  kIsolated,
+  kReplaced,
+  kLogFull,
+  kUnnoted,
 };
 
 struct Answer {

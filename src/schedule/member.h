@@ -112,6 +112,10 @@ class Member {
   FrameNumber durable() const;
   /// Counts the commands up to that tick. It is empty until this generation's first state is on two disks.
   Milestone answered() const;
+  /// Whether the disks of all three seats have that tick.
+  bool is_on_every_disk(FrameNumber tick) const {
+    return trusted() && tick < std::min({archive_.saved(0), archive_.saved(1), archive_.saved(2)});
+  }
   /// When it last heard of another generation of its era that must yield to its own.
   MonoTime prevailed_at() const { return prevailed_at_; }
 

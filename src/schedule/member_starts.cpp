@@ -41,7 +41,8 @@ Starting Member::offer() const {
                     .seen = papers_.seen,
                     .drawn = drawn_ticket() ? papers_.drawn : DrawnTicket{},
                     .has_left = has_left_,
-                    .answered = desks_answered_};
+                    .answered = desks_answered_,
+                    .is_unbroken = setup_.is_disk_as_left || counters_.joins > 0};
   if (papers_.unseated_since == archive_.on_disk().unseated_since)
     starting.unseated_since = papers_.unseated_since;
   founding_.describe(starting, archive_.on_disk().number);
@@ -238,7 +239,7 @@ bool Member::must_start_with(MonoTime now, const DesksWord& desks, const Standin
         peers_[third_of(self_, place)].heard + kThirdDroppedOutAfter + silence() < peers_[place].heard;
     if (had_outlasted_third && desks.are_all_silent) last_partner_ = partner.life;
   }
-  if (partner.starting && !desks.is_whole && last_partner_ == kNoLife) {
+  if (partner.starting && !desks.lets_two_start(partner.starting->is_unbroken) && last_partner_ == kNoLife) {
     doubt_of_partner_ = desks.is_awaited ? Doubt::kNone : Doubt::kDeskMissing;
     return false;
   }

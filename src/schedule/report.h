@@ -43,6 +43,8 @@ struct Starting {
   Life unseated_since;              ///< As in Papers, once it is on disk.
   bool has_left = false;            ///< The schedule has gone on without its router since that ledger.
   std::vector<Milestone> answered;  ///< As in DesksWord.
+  /// It cannot have forgotten anything: its process has been in a generation, or its disk is as that left it.
+  bool is_unbroken = false;
 
   bool operator==(const Starting&) const = default;
 };

@@ -57,6 +57,8 @@ class Store : public Records {
  public:
   /// With the saves that still wait.
   virtual Stored load(Id production) = 0;
+  /// Whether it can prove that it has lost no save since that schedule last ran on it.
+  virtual bool is_as_left(Id /*production*/) const { return false; }
   /// Returns at once. `done` is called later, on any thread, when a power cut can no longer undo the save.
   /// A save that fails is tried again until it succeeds, so `done` may outlive the member that asked.
   virtual void save(Id production, Save save, std::function<void()> done) = 0;

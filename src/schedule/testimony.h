@@ -20,7 +20,12 @@ struct Inquiry {
   std::uint64_t process = 0;  ///< As in Life.
   MonoTime sent;              ///< By that process's clock.
   std::optional<Correction> correction;
+  Milestone running;            ///< How far the schedule has come, if it runs. For a desk that has no note.
+  bool wants_sighting = false;  ///< The desk is to find out whether other routers run the production.
 };
+
+/// Whether a desk hears a router that commits the production's ticks.
+enum class Sighting : std::uint8_t { kUnknown, kStopped, kRunning };
 
 /// Topic::kTestimony.
 struct Testimony {
@@ -28,7 +33,10 @@ struct Testimony {
   std::uint64_t process = 0;  ///< As in the inquiry, like `sent`.
   MonoTime sent;
   Seating seating;
-  Milestone answered;  ///< It covers every answer that the desk has had.
+  /// It covers every answer that the desk has had. With no generation it covers nothing: the desk has no
+  /// note, and may have lost one with its disk.
+  Milestone answered;
+  Sighting sighting = Sighting::kUnknown;
 };
 
 }  // namespace framelock::schedule

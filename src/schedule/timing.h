@@ -47,9 +47,16 @@ Duration usual_lead(const Show& show, const Production& production);
 /// What the show's desks say of the answers that they have given out.
 struct DesksWord {
   std::span<const Milestone> answered;
-  bool is_whole = true;         ///< Every desk has spoken since the schedule last ran.
+  bool is_whole = true;         ///< Every desk has spoken since the schedule last ran, and has a note.
   bool is_awaited = false;      ///< One that has not is likely to do so in a moment.
   bool are_all_silent = false;  ///< So nobody can give an order.
+  bool may_see_it_run = false;  ///< One that has spoken sees ticks committed, or has yet to look.
+
+  /// Whether two routers may start without the third. If neither can have forgotten an answer, they need no
+  /// witness, since every answer was on one of their disks.
+  bool lets_two_start(bool are_both_unbroken) const {
+    return !may_see_it_run && (is_whole || are_both_unbroken);
+  }
 };
 
 /// What a member is told of the world at each poll.

@@ -19,7 +19,9 @@ struct Replies {
   std::vector<Answer> answers;
   std::vector<std::uint64_t> decided;  ///< Turns whose answers are still waiting for disks.
   Id production{};
-  schedule::Milestone answered;  ///< It is on two disks, and covers these answers.
+  schedule::Milestone answered;   ///< It is on two disks, and covers these answers.
+  bool is_on_every_disk = false;  ///< So is `answered`.
+  std::vector<Answer> withheld;   ///< What the desk is to say, if no other router gives an answer.
 };
 
 struct OutputView {

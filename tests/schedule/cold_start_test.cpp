@@ -62,15 +62,20 @@ TEST(MigratedLedgers, OneThatHasRunBeatsThoseThatHaveNot) {
   expect_choice({kShow, unused, {}}, 2);
 }
 
-TEST(MigratedLedgers, WaitForAnOrderUnlessAllCanBeSoundDisksOfOneShow) {
+TEST(MigratedLedgers, WaitForAnOrderUnlessAllWereStoppedTogether) {
   const Ledger later = show_of(7, 3, kNow - 1000, 4);
   const Ledger foreign = show_of(8, 1, kNow - 1000, 4);
   const Ledger empty;
   EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &kShow, &later}));
   EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &kShow, &foreign}));
   EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &empty, &foreign}));
-  EXPECT_FALSE(migration::may_be_mixed(std::array{&kShow, &later, &later}));
-  EXPECT_FALSE(migration::may_be_mixed(std::array{&kShow, &empty, &later}));
+  EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &later, &later}));
+  EXPECT_TRUE(migration::may_be_mixed(std::array{&kShow, &empty, &later}));
+  Ledger longer = kShow;
+  longer.next += longer.state.rate.frames_in(10s);
+  EXPECT_FALSE(migration::may_be_mixed(std::array<const Ledger*, 3>{&kShow, &empty, &longer}));
+  ++longer.next;
+  EXPECT_TRUE(migration::may_be_mixed(std::array<const Ledger*, 3>{&kShow, &kShow, &longer}));
   EXPECT_FALSE(migration::may_be_mixed(std::array{&empty, &empty, &empty}));
 }
 

@@ -133,9 +133,25 @@ TEST_F(Starts, ALongStallEndsWithNoDiskAtAll) {
   EXPECT_EQ(logic(0).counters().joins, 1);
 }
 
-// Expected to fail, since the desk has lost its note too: journal/seats.md shows why. The router that held
-// the take says so when it comes back.
-TEST_F(Starts, KnownBugADiskThatIsPutBackToWhenItsPartnerDroppedOutLosesATake) {
+TEST_F(Starts, ADiskThatIsPutBackToWhenItsPartnerDroppedOutWaitsBesideADeskWithNoNote) {
+  run(2s);
+  const Stored backup = *process(0)->disk;
+  const std::uint64_t take = acknowledged_take({0, 2});
+  run(2s, {0, 2});
+  replace(0, backup);
+  restart(1);
+  restart(2);
+  for (const ProcessPtr& each : cluster.processes()) each->hears_desk = false;
+  run(3s, {0, 1});
+  EXPECT_EQ(logic(0).doubt(), Doubt::kDeskMissing);
+  run(1s);
+  EXPECT_TRUE(on_time(0) && has(0, take));
+  EXPECT_EQ(cluster.forks(), 0);
+}
+
+// A limit: the desk's disk has been put back too, so its note is false. journal/limits-with-proofs.md shows
+// why nothing can tell. The router that held the take says so when it comes back.
+TEST_F(Starts, KnownBugADiskThatIsPutBackWithTheDesksLosesATake) {
   run(2s);
   const Stored backup = *process(0)->disk;
   const std::uint64_t take = acknowledged_take({0, 2});

@@ -252,7 +252,7 @@ TEST_F(MemberTest, AReplacedRouterStopsAtOnce) {
   EXPECT_TRUE(fresh->logic->joined());
 }
 
-// Expected to fail, since the desk has lost its note too: journal/bug-two-bad-disks.md shows why.
+// A limit, since the desk has lost its note too: journal/limits-with-proofs.md shows why.
 TEST_F(MemberTest, KnownBugTwoDisksRolledBackWithinAGenerationLoseATake) {
   const std::array backups{*process(0)->disk, *process(1)->disk};
   const std::uint64_t take = press();

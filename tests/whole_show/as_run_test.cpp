@@ -260,16 +260,42 @@ TEST(AsRunLog, KnownBugABookingThatAirsWhileAllDisksHangIsGivenAsAired) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(booking.is_off_air), "is_off_air");
 }
 
-TEST(AsRunLog, KnownBugAnyNumberOfRowsWaitForAFullDisk) {
+TEST(AsRunLog, HasNoRoomWellBeforeItDropsARow) {
   Studio studio;
   Disk disk(studio.world, 1);
   WaitingRows waiting(studio.desk(), disk, disk);
   AsRun row = cut_at(studio.world.now());
-  for (; row.number <= 50'000; row.time += 20ms) {
+  const auto add = [&] {
     ++row.number;
+    row.time += 20ms;
     waiting.add(row);
+  };
+  const RowNumber first = row.number;
+  while (waiting.has_room(MonoTime{}) && row.number <= 50'000) add();
+  for (std::size_t cut = 0; cut < kMaxCuts; ++cut) add();
+  EXPECT_EQ(waiting.rows().rows().size(), row.number - first);
+}
+
+TEST(AsRunLog, NoTakeIsAcknowledgedWhileNoRouterHasRoomForItsRow) {
+  Studio studio;
+  std::vector<AsRun> rows(45'000, cut_at(studio.world.now() - 1h));
+  for (std::size_t place = 0; place < rows.size(); ++place) {
+    rows[place].number = place + 1;
+    rows[place].time += place * 20ms;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting.rows().rows().size(), row.number), "50000");
+  const std::map<std::string, Buffer> records = waiting_records(rows);
+  for (const std::string& router : kRouters) {
+    ASSERT_EQ(studio.press(Preview{to(2)}).result, Result::kAck) << "one router with room is enough";
+    studio.cluster.stop(id_of(router));
+    for (const auto& [name, record] : records) disk_of(studio, router).contents.records.put(name, record);
+    disk_of(studio, router).holds_up_log = true;
+    studio.cluster.start(id_of(router));
+    studio.world.run_for(2s);
+  }
+  const Answer take = studio.press(Take{to(3)});
+  EXPECT_EQ(take.result, Result::kUnknown);
+  EXPECT_EQ(take.reason, Reason::kLogFull);
+  EXPECT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam3");
 }
 
 TEST(AsRunLog, KnownBugOneSlowRouterHoldsUpNoExport) {

@@ -1,6 +1,4 @@
 // First starts and orders: of a show, of its productions, and of its catalogue.
-#include <gtest/gtest-spi.h>
-
 #include "migration/origins.h"
 #include "router/router.h"
 #include "support/as_run.h"
@@ -132,13 +130,16 @@ void upgrade_after_a_rehearsal(Studio& studio, unsigned rehearsals_start) {
   studio.world.run_for(20s);
 }
 
-TEST(RehearsalBeforeTheShowsLastStart, KnownBugLeavesNoCutInTheLogAfterTheUpgrade) {
+TEST(RehearsalBeforeTheShowsLastStart, LeavesNoCutInTheLogAfterTheUpgrade) {
   Studio studio{"", "", 0.1, 0, "", "", 3, false};
   upgrade_after_a_rehearsal(studio, 1);
+  ASSERT_THAT(alarms(studio, "a/r1", "start_needs_order"), HasSubstr("rehearsal"));
+  stop(studio, {"a/r3"});
+  empty_disks(studio, {"a/r3"});
+  start(studio, {"a/r3"});
+  studio.world.run_for(40s);
   ASSERT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
-  const auto cuts = std::ranges::count(studio.as_run(0, 100).value(), "anna", &AsRun::operator_name);
-  ASSERT_GE(cuts, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cuts, 1), "cuts");
+  EXPECT_EQ(std::ranges::count(studio.as_run(0, 100).value(), "anna", &AsRun::operator_name), 1);
 }
 
 class RehearsalAtTheUpgrade : public testing::Test {

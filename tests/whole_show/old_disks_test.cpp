@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "node/seatings.h"
+#include "router/production/isolation.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -148,6 +149,56 @@ TEST_F(OldDisks, OfTwoRoutersWaitForTheThirdThoughTheDesksLostPowerToo) {
   expect_work_kept();
 }
 
+TEST_F(OldDisks, OfTwoRoutersWaitThoughThePowerFailedAsTheAnswerCame) {
+  studio.cluster.disk(id_of("a/desk")).slower = 300ms;
+  stop(studio, {"a/r2"});
+  snapshot({"a/r1"});
+  ASSERT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
+  stop(studio, {"a/r1", "a/r3", "a/desk"});
+  put_back({"a/r1"});
+  start(studio, {"a/r1", "a/r2", "a/desk"});
+  expect_wait("A desk has answered commands");
+  start(studio, {"a/r3"});
+  studio.world.run_for(4s);
+  expect_on_air("v1/cam2", "");
+}
+
+TEST_F(OldDisks, ADeskWithAHungDiskAnswersAtOnceWhatIsOnThreeDisksAndNothingElse) {
+  studio.cluster.disk(id_of("a/desk")).holds_up_schedules = true;
+  for (const int camera : {1, 2, 3}) {
+    const ShowTime pressed = studio.world.now();
+    EXPECT_EQ(studio.press(Preview{to(camera)}).result, Result::kAck);
+    EXPECT_LT(studio.world.now() - pressed, 100ms);
+  }
+  stop(studio, {"a/r2"});
+  const Answer take = studio.press(Take{to(2)});
+  EXPECT_EQ(take.result, Result::kUnknown);
+  EXPECT_EQ(take.reason, Reason::kUnnoted);
+  expect_on_air("v1/cam2", "");
+}
+
+TEST_F(OldDisks, OfTwoRoutersDoNotTakeTheWordOfADeskWhoseDiskIsNew) {
+  roll_back_one();
+  stop(studio, {"b/desk"});
+  studio.cluster.disk(id_of("b/desk")).contents = {};
+  start(studio, {"a/r1", "a/r2", "b/desk"});
+  expect_wait("b/desk has no note");
+  start(studio, {"a/r3"});
+  studio.world.run_for(4s);
+  expect_work_kept();
+}
+
+TEST_F(OldDisks, ADeskWhoseDiskIsNewIsAWitnessOnceItHasSeenTheScheduleRun) {
+  stop(studio, {"b/desk"});
+  studio.cluster.disk(id_of("b/desk")).contents = {};
+  start(studio, {"b/desk"});
+  studio.world.run_for(3s);
+  stop(studio, {"a/r3"});
+  restart(studio, {"a/r1", "a/r2", "a/desk", "b/desk"});
+  studio.world.run_for(3s);
+  expect_on_air("v1/cam4", "");
+}
+
 TEST_F(OldDisks, OfTwoRoutersWaitForASilentDeskOrAnOrder) {
   roll_back_one();
   stop(studio, {"b/desk"});
@@ -260,7 +311,9 @@ TEST_F(OldDisks, OfRoutersThatWereLeftCostTheShowNothing) {
 }
 
 TEST_F(OldDisks, OfAWholeHubYieldThoughItHasAnsweredCommandsAndSeatedASpare) {
-  wake_the_hub_that_was_left(kHubA, 15s);
+  Names with_venue = kHubA;
+  with_venue.emplace_back("v1");
+  wake_the_hub_that_was_left(with_venue, 15s);
   ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
   stop(studio, {"a/r3"});
   studio.world.run_for(40s);
@@ -336,6 +389,20 @@ TEST_F(OldDisks, AreNotFearedByARouterThatOutlastedTheThirdIfNoDeskCouldGiveAnOr
   EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam4");
 }
 
+TEST_F(OldDisks, AreNotFearedByTwoRoutersThatProveTheirsThoughADeskIsLost) {
+  stop(studio, {"a/r3", "b/desk"});
+  ASSERT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
+  for (const Names& routers : {Names{"a/r1"}, Names{"a/r1", "a/r2"}}) {
+    studio.cluster.disk(id_of(routers.back())).has_boot_note = true;
+    restart(studio, routers);
+    studio.world.run_for(3s);
+    EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
+  }
+  studio.cluster.disk(id_of("a/r1")).has_boot_note = false;
+  restart(studio, {"a/r1"});
+  expect_wait("without b/desk");
+}
+
 TEST_F(OldDisks, KnownBugTwoRoutersStartAfterAPowerCutThoughEveryDeskIsDead) {
   stop(studio, {"a/r3", "a/desk", "b/desk"});
   studio.world.run_for(2s);
@@ -374,6 +441,43 @@ TEST_F(OldDisks, AHubThatWasForcedOffAcknowledgesNothingOnceItsVenueKnows) {
   EXPECT_EQ(studio.shown(take.frame), "v1/cam3");
 }
 
+TEST_F(OldDisks, AHubThatReachesNoVenueObeysButAcknowledgesNothingThoughItRestarts) {
+  cut_apart(kHubA, all_but(kHubA));
+  studio.world.run_for(3s);
+  ASSERT_EQ(studio.press(Preview{to(2)}).result, Result::kAck) << "it rides out a short break";
+  studio.world.run_for(Isolation::kGrace);
+  const Answer lock = studio.press(Lock{kOutput});
+  EXPECT_EQ(lock.result, Result::kUnknown);
+  EXPECT_EQ(lock.reason, Reason::kIsolated);
+  EXPECT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "anna");
+  EXPECT_THAT(alarms(studio, "a/r1", "schedule_isolated"), HasSubstr("unknown"));
+
+  restart(studio);
+  ASSERT_TRUE(studio.view().live);
+  EXPECT_EQ(studio.press(Preview{to(3)}).reason, Reason::kIsolated);
+  studio.world.tap = nullptr;
+  EXPECT_EQ(studio.press(Preview{to(1)}).result, Result::kAck);
+  EXPECT_THAT(alarms(studio, "a/r1", "schedule_isolated"), IsEmpty());
+}
+
+TEST_F(OldDisks, AHubThatIsCutOffWithAnotherHubsDeskAcknowledgesNothing) {
+  Names side = kHubA;
+  side.emplace_back("b/desk");
+  cut_apart(side, all_but(side));
+  studio.world.run_for(Isolation::kGrace + 3s);
+  EXPECT_EQ(press_in_b(Lock{kOutput}).reason, Reason::kIsolated);
+}
+
+TEST_F(OldDisks, AHubAcknowledgesWithoutItsVenueOrWithoutTheOtherHub) {
+  stop(studio, {"v1", "b/r1"});
+  studio.world.run_for(2 * Isolation::kGrace);
+  EXPECT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
+  start(studio, {"v1"});
+  stop(studio, {"b/r2", "b/r3"});
+  studio.world.run_for(2 * Isolation::kGrace);
+  EXPECT_EQ(studio.press(Preview{to(3)}).result, Result::kAck);
+}
+
 TEST_F(OldDisks, AHubThatWasForcedOffWithItsVenueNamesTheCommandsThatAreLost) {
   Names with_venue = kHubA;
   with_venue.emplace_back("v1");
@@ -396,14 +500,16 @@ TEST_F(OldDisks, APlainMoveRaisesNoAlarmAboutItsSeats) {
   EXPECT_EQ(seats(), kInB);
 }
 
-TEST_F(OldDisks, KnownBugAMoveToRoutersThatAreCutOffAsksForNoOrder) {
+TEST_F(OldDisks, AMoveToRoutersThatAreCutOffAsksForNoOrder) {
   cut_apart(kRouters, kInB);
   apply(on(kInB, kRouters));
   studio.world.run_for(10s);
   expect_on_air("v1/cam4", "");
   ASSERT_EQ(seats(), kRouters);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), IsEmpty()),
-                          "start_needs_order");
+  EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), IsEmpty());
+  stop(studio, kRouters);
+  studio.world.run_for(2s);
+  EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), HasSubstr("do not answer"));
 }
 
 }  // namespace

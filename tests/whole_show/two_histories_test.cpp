@@ -1,6 +1,4 @@
 // What routers say of the two faults that can give a production two histories.
-#include <gtest/gtest-spi.h>
-
 #include "schedule/ledger.h"
 #include "whole_show/changes.h"
 
@@ -28,11 +26,12 @@ TEST(TwoHistories, ARouterThatAloneHeldABookingSaysSoAndKeepsItsCopy) {
   Disk& first = studio.cluster.disk(id_of("a/r1"));
   stop(studio, {"a/r2"});
   const Disk::Contents snapshot = first.contents;
+  const Disk::Contents desks_snapshot = studio.cluster.disk(id_of("a/desk")).contents;
   const FrameNumber booking = book(studio, to(3));
   studio.world.run_for(2s);
   stop(studio, {"a/r1", "a/r3", "a/desk"});
   first.contents = snapshot;
-  studio.cluster.disk(id_of("a/desk")).contents = {};
+  studio.cluster.disk(id_of("a/desk")).contents = desks_snapshot;
   start(studio, {"a/r1", "a/r2", "a/desk"});
   studio.world.run_for(10s);
   ASSERT_TRUE(studio.view().live);
@@ -61,7 +60,7 @@ TEST(TwoHistories, ARouterThatOnlyMissedAStartSaysNothing) {
 }
 
 /// a/r1 and a/r2 are cut off from a/r3 and the second a/r1. All four reach both desks.
-TEST(TwoHistories, KnownBugACloneBehindAPartitionStartsNoSecondSchedule) {
+TEST(TwoHistories, ACloneBehindAPartitionStartsNoSecondSchedule) {
   const auto schedules_with = [](const std::string& disk) {
     Studio studio(R"({ at_s = 1, for_s = 60, node = "a/r1", do = "twin", disk = ")" + disk + "\" }");
     const auto side_of = [&](const Machine& machine) {
@@ -78,6 +77,7 @@ TEST(TwoHistories, KnownBugACloneBehindAPartitionStartsNoSecondSchedule) {
     restart(studio, {"a/r3"});
     studio.world.run_for(5s);
     studio.world.tap = nullptr;
+    EXPECT_EQ(alarms(studio, "a/r3", "store_cloned").empty(), disk == "empty");
     return std::ranges::count_if(Names{"a/r2", "a/r3"}, [&](const std::string& router) {
       Machine& machine = machine_of(studio, router);
       return std::ranges::any_of(machine.node()->status(machine.now()).metrics, [](const Metric& metric) {
@@ -87,7 +87,7 @@ TEST(TwoHistories, KnownBugACloneBehindAPartitionStartsNoSecondSchedule) {
     });
   };
   ASSERT_EQ(schedules_with("empty"), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(schedules_with("kept"), 1), "schedules_with");
+  EXPECT_EQ(schedules_with("kept"), 1);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, const AsRun
       records_(store),
       log_(log),
       entries_(std::move(entries)),
-      member_(setup_of_member(node, catalogue::kId, catalogue::kRate,
+      member_(setup_of_member(node, store, catalogue::kId, catalogue::kRate,
                               [this](FrameNumber tick) { return batch_for(tick); }),
               store.load(catalogue::kId)),
       saver_(store, node.host().port(kControlThread)),

@@ -321,7 +321,8 @@ JudgedCommand PendingCommands::judge(MonoTime now, const Production& production,
   return judged;
 }
 
-bool PendingCommands::settle(MonoTime now) {
+bool PendingCommands::settle(MonoTime now, Reason doubt) {
+  replier_.poll(now);
   if (member_.joined()) read_uncommitted_batches(now);
   const std::pair ticks(member_.committed(), member_.durable());
   if (!arrivals_ && !standby_changed_ && ticks == settled_ && now < next_look_) return false;
@@ -331,11 +332,7 @@ bool PendingCommands::settle(MonoTime now) {
 
   std::map<Id, Replies> replies = queue_.take_replies(now, progress(), member_.durable());
   replies.erase(node_.self().id);  // Its own fallbacks.
-  for (auto& [desk, reply] : replies) {
-    reply.production = member_.production();
-    reply.answered = member_.answered();
-    node_.send(now, desk, Topic::kAnswer, reply);
-  }
+  for (auto& [desk, reply] : replies) replier_.send(now, desk, std::move(reply), doubt);
   return std::exchange(standby_changed_, false);
 }
 

@@ -5,6 +5,7 @@
 #include "router/production/cold_takes.h"
 #include "router/production/command_queue.h"
 #include "router/production/leasing.h"
+#include "router/production/replier.h"
 #include "schedule/member.h"
 #include "schedule/view.h"
 
@@ -26,8 +27,9 @@ class PendingCommands {
   /// More frames are in hand, so a take may now need a hold.
   void look_again() { holds_wanted_ = {}; }
   bool empty() const { return queue_.size() == 0; }
-  /// Sends the answers that are on two disks. Returns whether the undecided commands have changed.
-  bool settle(MonoTime now);
+  /// Sends the answers that are on two disks, but no `ack` if there is a `doubt` that it could be kept.
+  /// Returns whether the undecided commands have changed.
+  bool settle(MonoTime now, Reason doubt);
   /// Lists the cameras of undecided commands, so that they are asked for while the slots are being decided.
   void add_standby(std::map<Id, OutputCuts>& outputs) const;
   void add_status(Status& status, const Labels& labels) const;
@@ -62,6 +64,7 @@ class PendingCommands {
   ColdTakes& cold_takes_;
   Lessor& lessor_ = leasing_.lessor();
   CommandQueue queue_;
+  Replier replier_{node_, member_};
   std::map<schedule::BatchBytes, FrameNumber> batches_read_;  ///< With their ticks.
   bool arrivals_ = false;                                     ///< Since the last `settle`.
   bool standby_changed_ = false;                              ///< Likewise.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/seatings.h"
 #include "router/production/uses.h"
 #include "router/router_plan.h"
 
@@ -29,11 +30,10 @@ std::string explain(schedule::Doubt doubt) {
            "twice.";
   }
   if (doubt == schedule::Doubt::kMixedStores) {
-    return "The stores of the earlier release do not share one history, so one may be a rehearsal's. Stop "
-           "that "
-           "router, empty its store and start it again. Or order a start, which takes the latest schedule of "
-           "the "
-           "history that most of them have, and puts the cuts of all three in the as-run log.";
+    return "The stores of the earlier release were not stopped together in one run, so one may be a "
+           "rehearsal's. If so, stop that router, empty its store and start it again. Or order a start, "
+           "which takes the latest schedule of the history that most of them have, and puts the cuts of all "
+           "three in the as-run log.";
   }
   if (doubt == schedule::Doubt::kLoneStore) {
     return "Only one of its routers has a store of the earlier release, so acknowledged switches, bookings "
@@ -64,7 +64,7 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       began_(now),
       added_(node.show().productions.at(production).added),
-      member_(setup_of_member(node, production, node.show().rate,
+      member_(setup_of_member(node, store, production, node.show().rate,
                               [this](FrameNumber tick) { return batch_for(tick); }),
               load_schedule(store, node.show().productions.at(production))),
       store_(store),
@@ -136,7 +136,9 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   adopter_.follow(member_.take_state_before_adoption());
 
   const bool has_new_trials = fallbacks_.settle();
-  update_cut_list(commands_.settle(now) || has_new_trials);
+  if (usher_.is_seated()) isolation_.poll(now, *production_);
+  update_cut_list(commands_.settle(now, has_commands() ? doubt_of_acks(now) : Reason::kNone) ||
+                  has_new_trials);
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
@@ -180,6 +182,19 @@ std::string ProductionMember::what_it_lacks() const {
   return log_.has_whole_log(id_) ? "" : node_.self().name + " lacks part of the as-run log";
 }
 
+Reason ProductionMember::doubt_of_acks(MonoTime now) const {
+  if (usher_.is_superseded(now)) return Reason::kReplaced;
+  if (isolation_.is_isolated(now)) return Reason::kIsolated;
+  return log_.has_room(now) ? Reason::kNone : Reason::kLogFull;
+}
+
+bool ProductionMember::asks_for_order(MonoTime now) const {
+  const schedule::Sighting sighting = witnesses_.sighting(now);
+  const bool awaits_sighting =
+      sighting == schedule::Sighting::kUnknown && member_.doubt() == schedule::Doubt::kDeskMissing;
+  return era_asker_.needs_order(now) && sighting != schedule::Sighting::kRunning && !awaits_sighting;
+}
+
 std::string ProductionMember::explain_order(MonoTime now) const {
   const std::vector<Id> away = usher_.out_of_reach(now);
   std::string text = explain(member_.doubt());
@@ -197,6 +212,12 @@ std::string ProductionMember::explain_order(MonoTime now) const {
         "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
         "switches. Start that router and the others on their own disks, or order a start from what is left.",
         leaver->name);
+  } else if (member_.doubt() == schedule::Doubt::kDeskMissing && !witnesses_.without_note(now).empty()) {
+    text = fmt::format(
+        "Only two of its routers are here, and {} has no note of what it has answered, as on a new disk. So "
+        "they cannot tell whether they have every acknowledged command. Start the third router, or order a "
+        "start from what these two hold.",
+        list_names(node_.show(), witnesses_.without_note(now)));
   } else if (member_.doubt() == schedule::Doubt::kDeskMissing && witnesses_.silent(now).empty()) {
     text =
         "Only two of its routers are here, and they lack a later version of the show, which may name a desk "
@@ -309,8 +330,13 @@ void ProductionMember::update_cut_list(bool standby_changed) {
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {
   const std::string& name = production_->name;
+  const bool has_left = node_.seatings().has_left(id_) && !usher_.holds_backup();
+  if (!on_time(now) && !has_left && member_.ledger().generation != schedule::Generation{}) {
+    status.add("schedule_stopped_at_seconds", {{"production", name}},
+               to_seconds(member_.state().rate.capture(member_.ledger().next).time_since_epoch()));
+  }
   if (!usher_.is_seated()) {
-    if (era_asker_.needs_order(now)) status.alarm("start_needs_order", name, explain_order(now));
+    if (asks_for_order(now)) status.alarm("start_needs_order", name, explain_order(now));
     return;
   }
   usher_.add_status(now, status);
@@ -351,6 +377,12 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "does not reach. This router takes no more commands for it. Use a desk that reaches those. "
         "If they are gone for good, order a start, which goes on without what they acknowledged.");
   }
+  if (on_time(now) && isolation_.is_isolated(now)) {
+    status.alarm(
+        "schedule_isolated", name,
+        "This router reaches none of its venues, and two of the show's routers do not answer, so it may have "
+        "been ordered to start on those. Commands are obeyed here, but are answered unknown.");
+  }
   for (const auto& [router, heard] : member_.clones()) {
     if (now >= heard + kMendedAlarmLasts || !node_.show().nodes.contains(router)) continue;
     status.alarm(
@@ -374,7 +406,13 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  "router is back.");
   } else if (member_.doubt() == schedule::Doubt::kAhead) {
     status.alarm("schedule_ahead", name, explain(member_.doubt()));
-  } else if (era_asker_.needs_order(now)) {
+  } else if (member_.doubt() == schedule::Doubt::kDeskMissing &&
+             witnesses_.sighting(now) == schedule::Sighting::kRunning) {
+    status.alarm("store_cloned", name,
+                 "This router and one other hold two of its three tickets, yet a desk sees it running. So "
+                 "one of the two is on a clone or a snapshot of a disk, and they start nothing. Stop the "
+                 "clone, and mend the network between the routers.");
+  } else if (asks_for_order(now)) {
     status.alarm("start_needs_order", name, explain_order(now));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name, "This router is waiting for the production's other routers.");

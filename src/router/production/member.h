@@ -5,6 +5,7 @@
 #include "router/production/commands.h"
 #include "router/production/era_asker.h"
 #include "router/production/fallbacks.h"
+#include "router/production/isolation.h"
 #include "router/production/leasing.h"
 #include "router/production/saver.h"
 #include "router/production/tally_watchers.h"
@@ -61,6 +62,10 @@ class ProductionMember {
   void keep_other_history(MonoTime now, Buffer ledger);
   void hear_desks(MonoTime now);
   std::string what_it_lacks() const;
+  /// Why an `ack` might not be kept, or kNone.
+  Reason doubt_of_acks(MonoTime now) const;
+  /// Whether to raise `start_needs_order`.
+  bool asks_for_order(MonoTime now) const;
   std::string explain_order(MonoTime now) const;
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
@@ -84,6 +89,7 @@ class ProductionMember {
   Usher usher_{node_, member_, node_.show().rate, Attention::kActive, began_};
   EraAsker era_asker_{node_, store_, member_, usher_, id_, began_};
   Witnesses witnesses_{node_, member_, usher_, id_};
+  Isolation isolation_{node_, began_};
   Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;

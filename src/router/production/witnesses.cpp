@@ -13,6 +13,8 @@ constexpr Duration kWordLasts = 2s;
 constexpr Duration kWaitForDesk = 1500ms;
 /// A router that lags, or whose generation has just ended, has found that out by then.
 constexpr Duration kSureAfter = 2s;
+/// A shorter stop does not set every desk to watching the production. Two routers wait longer for the third.
+constexpr Duration kWantSightingAfter = 500ms;
 
 }  // namespace
 
@@ -38,6 +40,8 @@ void Witnesses::hear(MonoTime now, Id from, const schedule::Testimony& testimony
       testimony.sent > now)
     return;
   desk->asked_at = testimony.sent;
+  desk->has_note = testimony.answered.generation != schedule::Generation{};
+  desk->sighting = testimony.sighting;
   // An earlier production may have had this one's name.
   const bool is_of_this =
       testimony.answered.generation.era >= first_era(node_.show().productions.at(id_).added);
@@ -85,12 +89,18 @@ std::vector<Id> Witnesses::poll(MonoTime now) {
   if (now < ask_at_) return {};
   ask_at_ = now + kAskEvery;
   lacks_version_since_ = lacks_a_version(now) ? std::min(lacks_version_since_, now) : kNever;
+  stopped_since_ = is_stopped(now) ? std::min(stopped_since_, now) : kNever;
+  const schedule::Milestone running =
+      is_stopped(now) || !member_.votes() ? schedule::Milestone{} : member_.answered();
   std::vector<Id> let_down;
   for (auto& [id, desk] : desks_) {
     desk.in_reach_since = node_.link(now, id).up ? std::min(desk.in_reach_since, now) : kNever;
     const bool is_unsettled = desk.asked_at < desk.in_reach_since ||
+                              (!desk.has_note && running != schedule::Milestone{}) ||
                               (member_.joined() && member_.ledger().is_ruled_out_by(desk.seating));
     schedule::Inquiry inquiry{id_, member_.life().process, now};
+    inquiry.running = running;
+    inquiry.wants_sighting = stopped_since_ <= now - kWantSightingAfter;
     if (is_given_up(now, desk)) {
       inquiry.correction = {desk.answered, member_.answered()};
       if (std::max(desk.known_in_era, desk.answered.generation.era) >= member_.ledger().generation.era) {
@@ -108,7 +118,11 @@ schedule::DesksWord Witnesses::word(MonoTime now) const {
   schedule::DesksWord word{.answered = answered_, .are_all_silent = true};
   for (const auto& [id, desk] : desks_) {
     word.are_all_silent &= desk.in_reach_since == kNever;
-    if (has_spoken(now, desk)) continue;
+    if (has_spoken(now, desk)) {
+      word.is_whole &= desk.has_note;
+      word.may_see_it_run |= desk.sighting != schedule::Sighting::kStopped;
+      continue;
+    }
     word.is_whole = false;
     const MonoTime since =
         desk.in_reach_since == kNever ? desk.listed_since : std::max(desk.in_reach_since, usher_.ran_at());
@@ -127,6 +141,23 @@ std::vector<Id> Witnesses::silent(MonoTime now) const {
     if (!has_spoken(now, desk)) silent.push_back(id);
   }
   return silent;
+}
+
+std::vector<Id> Witnesses::without_note(MonoTime now) const {
+  std::vector<Id> ids;
+  for (const auto& [id, desk] : desks_) {
+    if (has_spoken(now, desk) && !desk.has_note) ids.push_back(id);
+  }
+  return ids;
+}
+
+schedule::Sighting Witnesses::sighting(MonoTime now) const {
+  schedule::Sighting sighting = schedule::Sighting::kStopped;
+  for (const auto& [id, desk] : desks_) {
+    if (!has_spoken(now, desk) || desk.sighting == schedule::Sighting::kStopped) continue;
+    if (sighting != schedule::Sighting::kRunning) sighting = desk.sighting;
+  }
+  return sighting;
 }
 
 }  // namespace framelock

@@ -22,12 +22,18 @@ class Witnesses {
   schedule::DesksWord word(MonoTime now) const;
   /// Those that have not spoken since the schedule last ran.
   std::vector<Id> silent(MonoTime now) const;
+  /// Those that have, and can vouch for nothing.
+  std::vector<Id> without_note(MonoTime now) const;
+  /// Of those that have spoken: kRunning if any says so, or else kUnknown if any has yet to find out.
+  schedule::Sighting sighting(MonoTime now) const;
 
  private:
   struct Desk {
     MonoTime listed_since;
     Seating seating;
     schedule::Milestone answered;
+    bool has_note = false;
+    schedule::Sighting sighting = schedule::Sighting::kUnknown;
     MonoTime known_since;  ///< When it first named that milestone.
     std::uint64_t known_in_era = 0;
     MonoTime asked_at = MonoTime::min();  ///< Of the last inquiry that it has answered.
@@ -46,6 +52,7 @@ class Witnesses {
   const Usher& usher_;
   Id id_;
   MonoTime lacks_version_since_ = kNever;
+  MonoTime stopped_since_ = kNever;
   MonoTime ask_at_ = MonoTime::min();
   std::map<Id, Desk> desks_;
   std::vector<schedule::Milestone> answered_;

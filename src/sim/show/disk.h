@@ -23,6 +23,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
   Disk(World& world, std::uint64_t seed) : world_(world), chance_(seed) {}
 
   schedule::Stored load(Id production) override;
+  bool is_as_left(Id /*production*/) const override { return has_boot_note; }
   void save(Id production, schedule::Save save, std::function<void()> done) override;
   std::optional<Buffer> get(std::string_view name) const override { return with_waiting().get(name); }
   std::vector<std::string> names(std::string_view prefix) const override {
@@ -48,6 +49,7 @@ class Disk final : public schedule::Store, public AsRunDisk {
   void lose_day(ShowTime day);
 
   Contents contents;
+  bool has_boot_note = false;  ///< Its machine does not reboot, and nobody touches `contents`.
   Duration slower{};
   int full = 0;  ///< No sync succeeds unless this is zero.
   // The real store's two threads can fail apart. What these hold up stays so until the machine dies.

@@ -1,5 +1,7 @@
 """Plays one row of docs/recovery.md, or one forced move of docs/moves.md. The first argument names it."""
+import contextlib
 import os
+import pathlib
 import shutil
 import time
 
@@ -7,6 +9,14 @@ from manual_rig import A, B, EDGE, Show, play, run_play
 from seats_rig import expect, routers
 
 HUB_B = B + ["b/receiver", "b/desk"]
+
+
+def reboot(show, router):
+    """Its machine loses the note in memory that vouches for its store."""
+    for note in pathlib.Path("/dev/shm").glob("framelock-store-*"):
+        with contextlib.suppress(OSError):
+            if os.fsencode(show.home(router)) + b"/" in note.read_bytes():
+                note.unlink()
 
 
 @play
@@ -62,6 +72,10 @@ def two_routers_that_cannot_prove_it():
 def two_routers_and_a_silent_desk():
     with Show(EDGE + A + ["b/desk"]) as show:
         show.end()
+        show.start(*EDGE, "a/r1", "a/r2")
+        show.is_back()
+        show.end()
+        reboot(show, "a/r2")
         show.start(*EDGE, "a/r1", "a/r2")
         show.raises("start_needs_order")
         show.does("start", "p")

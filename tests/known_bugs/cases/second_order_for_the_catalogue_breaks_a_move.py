@@ -1,6 +1,6 @@
 """As recovery_without_the_note_breaks_the_next_move, but the catalogue then loses two disks and is ordered again, while q runs on other routers.
 
-Nodes then ignore q's seats, and the next plain move takes it off air. --control keeps the note of the last version."""
+Nodes once ignored q's seats then, and the next plain move took it off air. --control keeps the note of the last version."""
 import glob
 import os
 import shutil
