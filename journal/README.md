@@ -76,6 +76,10 @@ The last column names what a later entry has replaced.
 | [commands-expire](commands-expire.md) | One rule for every late command, in place of a memory of presses. | |
 | [long-burst](long-burst.md) | A tick that costs what is new in it, a window at each desk, and views as changes. | |
 | [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
+| [answers-on-three-disks](answers-on-three-disks.md) | A desk answered before it saved its note, and a desk with no note was believed. | |
+| [acks-that-can-be-kept](acks-that-can-be-kept.md) | A hub that may have been replaced, and a log that is full, obey but do not acknowledge. | |
+| [starts-in-doubt](starts-in-doubt.md) | Clones, a store that proves itself whole, rehearsals, a lost pin, and a backup of one router. | |
+| [limits-with-proofs](limits-with-proofs.md) | The faults that no design could mend, and the proofs that did not hold. | |
 
 | operators | | replaced |
 | --- | --- | --- |
