@@ -1,6 +1,6 @@
 # A switched-off stream keeps its show file's address from other receivers
 
-This bug is open, and no fix has been built.
+This is now [the rule](send-only-to-your-own.md), and the refusal says so.
 
 **Found by** the test of clients and connectors.
 
@@ -12,4 +12,4 @@ This bug is open, and no fix has been built.
 So the loan must be saved and told to the twin. The lender can also go back to its file's address with no request, as when its saved connections are lost, and the borrower must then give way.
 It must not do so for a twin with old news, which is how [an earlier mend](bug-nmos-two-receivers-one-address.md) darkened sound outputs.
 
-**Test.** The case `switched_off_stream_keeps_its_address_from_other_receivers`, which is expected to fail.
+**Test.** `NmosSender.IsToldThatAnotherReceiversAddress*`.

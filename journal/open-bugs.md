@@ -43,7 +43,6 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 
 - An era that fails to start, and needs a second order, [should leave the log in doubt](bug-one-order-began-two-eras.md).
 - Two `reload`s that are sent straight to one restarting node may merge, so that one gets no answer.
-- A gateway that was down for the whole life of its twin would take that twin's NMOS connections.
 - NMOS requests that overlap at two twins may be made in either order.
 - A desk that was cut off through a swap of names, and the swap back, may read a command by the wrong names.
 - [A cancel just after a forced file](bug-a-forced-file-leaves-an-output-frozen.md) may leave an output on the removed camera.

@@ -41,9 +41,11 @@ Id owner_of(const fs::path& file) {
   return Id{id};
 }
 
-bool has_a_connection_for(const NodeShow& show, const fs::path& file) {
+bool is_heir_to(const NodeShow& show, const fs::path& file) {
   using Part = nmos::Record::Part;
   nmos::Record record(read_patiently([&] { return read_text_file(file); }));
+  // This gateway may have been down for all the time that the two were twins.
+  if (record.names_gateway(show.self().id)) return false;
   const auto no_route = [](const Address& /*to*/, const std::string& /*interface*/) { return std::nullopt; };
   const auto streams =
       nmos::streams_of(*show.show(), show.self().id, {list_interfaces(), no_route, show.hosts()});
@@ -82,7 +84,7 @@ void inherit_connections(NodeShow& show) try {
   for (const fs::path& file : fs::directory_iterator(own.parent_path())) {
     if (file.extension() != own.extension() || show.show()->nodes.contains(owner_of(file)) ||
         fellows.contains(owner_of(file)) || !home_of(file).exists() || fs::last_write_time(file) <= since ||
-        !has_a_connection_for(show, file))
+        !is_heir_to(show, file))
       continue;
     latest = file;
     since = fs::last_write_time(file);

@@ -2,6 +2,7 @@
 
 #include <ifaddrs.h>
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <netpacket/packet.h>
 
@@ -32,7 +33,7 @@ void add_address(Interface& interface, const sockaddr& address) {
 
 /// As `ip route get` asks. A source of zeros stands for any.
 template <std::size_t kIpBytes>
-bool ask_for_route(const Descriptor& kernel, const Address& to, const Address& from) {
+bool ask_for_route(const Descriptor& kernel, const Address& to, const Address& from, unsigned flags) {
   struct Attribute {
     rtattr header;
     std::array<std::uint8_t, kIpBytes> ip;
@@ -43,19 +44,56 @@ bool ask_for_route(const Descriptor& kernel, const Address& to, const Address& f
     Attribute to{{sizeof(Attribute), RTA_DST}};
     Attribute from{{sizeof(Attribute), RTA_SRC}};
   } request;
+  request.route.rtm_flags = flags;
   std::copy_n(to.ip.begin(), kIpBytes, request.to.ip.begin());
   std::copy_n(from.ip.begin(), kIpBytes, request.from.ip.begin());
   return send(kernel.get(), &request, sizeof request, 0) > 0;
 }
 
+struct Route {
+  unsigned interface = 0;
+  int bits = 0;  ///< Of the entry in the table, with RTM_F_FIB_MATCH.
+};
+
+/// It is empty if there is none.
+Route find_route(const Address& to, const Address& from, unsigned flags) {
+  const Descriptor kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const auto ask = to.v6 ? ask_for_route<sizeof(in6_addr)> : ask_for_route<sizeof(in_addr)>;
+  struct {
+    nlmsghdr header;
+    rtmsg route;
+    std::array<char, 1024> attributes;
+  } answer{};
+  if (!ask(kernel, to, from, flags) || recv(kernel.get(), &answer, sizeof answer, 0) < 0 ||
+      answer.header.nlmsg_type != RTM_NEWROUTE)
+    return {};
+  struct {
+    rtattr header;
+    unsigned value;
+  } attribute{};
+  for (std::size_t at = 0; at + sizeof attribute <= answer.attributes.size();
+       at += RTA_ALIGN(attribute.header.rta_len)) {
+    std::memcpy(&attribute, &answer.attributes.at(at), sizeof attribute);
+    if (attribute.header.rta_type == RTA_OIF) return {attribute.value, answer.route.rtm_dst_len};
+    if (attribute.header.rta_len == 0) break;
+  }
+  return {};
+}
+
+using InterfaceList = std::unique_ptr<ifaddrs, void (*)(ifaddrs*)>;
+
+InterfaceList all_interfaces() {
+  ifaddrs* first = nullptr;
+  checked(getifaddrs(&first), "cannot list the interfaces");
+  return {first, freeifaddrs};
+}
+
 }  // namespace
 
 std::vector<Interface> list_interfaces() {
-  ifaddrs* first = nullptr;
-  checked(getifaddrs(&first), "cannot list the interfaces");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  const InterfaceList list = all_interfaces();
   std::vector<Interface> interfaces;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
     auto interface = std::ranges::find(interfaces, name_of(*entry), &Interface::name);
     if (interface == interfaces.end()) interface = interfaces.insert(interface, {name_of(*entry)});
     if (entry->ifa_addr != nullptr) add_address(*interface, *entry->ifa_addr);
@@ -72,27 +110,21 @@ std::string interface_with(const Address& address, const std::vector<Interface>&
 }
 
 unsigned routed_interface(const Address& to, const std::optional<Address>& from) {
-  const Descriptor kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
-  const auto ask = to.v6 ? ask_for_route<sizeof(in6_addr)> : ask_for_route<sizeof(in_addr)>;
-  struct {
-    nlmsghdr header;
-    rtmsg route;
-    std::array<char, 1024> attributes;
-  } answer{};
-  if (!ask(kernel, to, from.value_or(Address{})) || recv(kernel.get(), &answer, sizeof answer, 0) < 0 ||
-      answer.header.nlmsg_type != RTM_NEWROUTE)
-    return 0;
-  struct {
-    rtattr header;
-    unsigned value;
-  } attribute{};
-  for (std::size_t at = 0; at + sizeof attribute <= answer.attributes.size();
-       at += RTA_ALIGN(attribute.header.rta_len)) {
-    std::memcpy(&attribute, &answer.attributes.at(at), sizeof attribute);
-    if (attribute.header.rta_type == RTA_OIF) return attribute.value;
-    if (attribute.header.rta_len == 0) break;
+  return find_route(to, from.value_or(Address{}), 0).interface;
+}
+
+bool is_route_a_guess(const Address& to) {
+  // Linux takes less than 224.0.0.0/4 for a default route, and gives ff00::/8 to every interface.
+  const int least_bits = to.v6 && to.ip[0] == 0xff ? 9 : 4;
+  const Route route = find_route(to, {}, RTM_F_FIB_MATCH);
+  if (route.bits >= least_bits) return false;
+  const InterfaceList list = all_interfaces();
+  for (const ifaddrs* entry = list.get(); entry != nullptr; entry = entry->ifa_next) {
+    // One that is down, or has no address, may be the plant's, which is late.
+    const bool carries_groups = (entry->ifa_flags & (IFF_MULTICAST | IFF_LOOPBACK)) == IFF_MULTICAST;
+    if (carries_groups && if_nametoindex(name_of(*entry).c_str()) != route.interface) return true;
   }
-  return 0;
+  return false;
 }
 
 }  // namespace framelock

@@ -24,7 +24,7 @@ Refusal not_found() { return Refusal("there is nothing at this path", 404); }
 class Exchange {
  public:
   Exchange(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now,
-           std::span<const SentStream> elsewhere)
+           const Elsewhere& elsewhere)
       : bay_(bay),
         resources_(resources),
         request_(request),
@@ -175,7 +175,7 @@ class Exchange {
   const Resources& resources_;
   const http::Request& request_;
   ShowTime now_;
-  std::span<const SentStream> elsewhere_;
+  const Elsewhere& elsewhere_;
   std::istringstream path_;
 };
 
@@ -217,7 +217,7 @@ std::vector<SentStream> read_sent(std::string_view text, Id receiver) {
 }
 
 http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now,
-                      std::span<const SentStream> elsewhere) {
+                      const Elsewhere& elsewhere) {
   try {
     return Exchange(bay, resources, request, now, elsewhere).answer();
   } catch (const Refusal& refusal) {

@@ -17,7 +17,7 @@ inline constexpr const char* kSentPath = "/sent";
 bool is_accepted_change(const NodeConfig& node, const http::Request& request);
 /// `elsewhere` is as for PatchBay::patch.
 http::Response answer(PatchBay& bay, const Resources& resources, const http::Request& request, ShowTime now,
-                      std::span<const SentStream> elsewhere = {});
+                      const Elsewhere& elsewhere = {});
 /// The answer at kSentPath.
 http::Response sent_response(std::span<const SentStream> streams);
 /// Reads that receiver's answer at kSentPath. Throws if it is no such answer.

@@ -20,40 +20,34 @@ std::vector<SentStream> pooled(const Show& show, const NeighboursAnswers& answer
   return all;
 }
 
-std::vector<SentStream> Neighbours::ask(const Show& show, Id self, bool is_back) {
+std::vector<Id> neighbours_of(const Show& show, Id self) {
   const NodeConfig& own = show.nodes.at(self);
-  const MonoTime start = platform_.now();
-  const std::string target =
-      kSentPath + (is_back ? kBackQuery + std::to_string(static_cast<std::uint32_t>(self)) : "");
-  const auto ask_one = [&target](const NodeConfig* node) {
-    const http::Remote remote{node->nmos.listen.ip_string(), node->nmos.listen.port};
-    return read_sent(http::fetch(remote, {"GET", target}, kLongestWait).body, node->id);
-  };
-  std::map<Id, std::future<std::vector<SentStream>>> asked;
+  std::vector<Id> neighbours;
   for (const auto& [id, node] : show.nodes) {
     if (own.role != Role::kReceiver || node.role != Role::kReceiver) continue;
-    if (id == self || id == own.twin || !node.nmos.listen.is_set()) continue;
-    if (start >= passed_over_until_.try_emplace(id, start).first->second)
-      asked[id] = std::async(std::launch::async | std::launch::deferred, ask_one, &node);
+    if (id != self && id != own.twin && node.nmos.listen.is_set()) neighbours.push_back(id);
   }
+  return neighbours;
+}
+
+Elsewhere ask_neighbours(const Show& show, Id self, Duration patience) {
+  const auto ask = [&](Id id) {
+    const Address& listen = show.nodes.at(id).nmos.listen;
+    return read_sent(http::fetch({listen.ip_string(), listen.port}, {"GET", kSentPath}, patience).body, id);
+  };
+  std::map<Id, std::future<std::vector<SentStream>>> asked;
+  for (const Id id : neighbours_of(show, self))
+    asked[id] = std::async(std::launch::async | std::launch::deferred, ask, id);
   NeighboursAnswers answers;
-  heard_.clear();
+  std::vector<Id> silent;
   for (auto& [id, answer] : asked) {
     try {
       answers.emplace(id, answer.get());
-      heard_.push_back(id);
     } catch (const std::exception&) {
-      if (const MonoTime now = platform_.now(); now - start >= kLongestWait)
-        passed_over_until_[id] = now + pass_over_;
+      silent.push_back(id);
     }
   }
-  return pooled(show, answers);
-}
-
-MonoTime Neighbours::passes_over_until() const {
-  MonoTime last;
-  for (const auto& [receiver, until] : passed_over_until_) last = std::max(last, until);
-  return last;
+  return {pooled(show, answers), silent};
 }
 
 }  // namespace framelock::nmos

@@ -340,6 +340,7 @@ Record PatchBay::record_of(const Connections& active, const Batch& staged,
     record.add(stream, called_off.at(stream.key));
   }
   if (twin() != Id{}) record.add(ended_.orders(), file_->version);
+  if (file_->nodes.at(self_).role == Role::kVenue) record.add_gateways(*file_);
   return record;
 }
 
@@ -351,6 +352,18 @@ std::vector<SentStream> PatchBay::sent() const {
   const Show later = with_connections(*file_, self_, machine_, streams_, with(scheduled));
   std::ranges::copy(sent_by(later, self_, streams_), std::back_inserter(sent));
   return sent;
+}
+
+std::vector<SentStream> PatchBay::held() const {
+  std::vector<SentStream> held = sent();
+  std::ranges::copy(sent_by(*file_, self_, streams_), std::back_inserter(held));
+  return held;
+}
+
+bool PatchBay::surely_owns(std::span<const SentStream> wanted, std::span<const Id> others) const {
+  const std::vector<SentStream> own = held();
+  return std::ranges::none_of(
+      wanted, [&](const SentStream& sent) { return possible_user(*file_, sent, own, others).has_value(); });
 }
 
 Connection PatchBay::Staged::connection(const Stream& stream) const {
@@ -388,7 +401,7 @@ ShowTime PatchBay::last_order(const Stream& stream) const {
 }
 
 std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches, ShowTime now,
-                                              std::span<const SentStream> elsewhere) {
+                                              const Elsewhere& elsewhere) {
   poll(now);
   in_use_elsewhere_.clear();  // It may be older than `elsewhere`, by which a booking is about to be accepted.
   std::vector<Answer> answers;
@@ -414,9 +427,10 @@ std::vector<PatchBay::Answer> PatchBay::patch(const std::vector<Patch>& patches,
     if (next.activation.is_scheduled()) scheduled[key] = next;
   }
   Refusals refusals;
-  judge(immediate, refusals, elsewhere);
+  const std::vector<SentStream> own = elsewhere.silent.empty() ? std::vector<SentStream>() : held();
+  judge_request(immediate, refusals, elsewhere, own);
   activate(immediate, refusals);
-  judge(scheduled, refusals, elsewhere);
+  judge_request(scheduled, refusals, elsewhere, own);
   scheduled.merge(cancels);
   schedule(scheduled, refusals);
 
@@ -494,6 +508,25 @@ void PatchBay::judge(Batch& batch, Refusals& refusals, std::span<const SentStrea
       ++refused;
     }
   }
+}
+
+void PatchBay::judge_request(Batch& batch, Refusals& refusals, const Elsewhere& elsewhere,
+                             std::span<const SentStream> held) const {
+  judge(batch, refusals, elsewhere.sent);
+  if (batch.empty() || elsewhere.silent.empty()) return;
+  const Show next = with_connections(*file_, self_, machine_, streams_, with(batch));
+  for (const Stream& stream : streams_) {
+    for (const SentStream& wanted : sent_by(next, self_, {&stream, 1})) {
+      const std::optional<Id> user = possible_user(next, wanted, held, elsewhere.silent);
+      if (!user || batch.erase(stream.key) == 0) continue;
+      refusals.try_emplace(stream.key,
+                           fmt::format("{} does not answer, and may be sending to {}: try again, or add that "
+                                       "address to the `nmos.ranges` of {}",
+                                       next.name_of(*user), wanted.to.to_string(), node().name),
+                           503);
+    }
+  }
+  judge(batch, refusals, elsewhere.sent);
 }
 
 void PatchBay::activate(const Batch& batch, Refusals& refusals) {

@@ -9,6 +9,12 @@
 
 namespace framelock::nmos {
 
+/// What is known of the show's other receivers.
+struct Elsewhere {
+  std::vector<SentStream> sent;
+  std::vector<Id> silent;
+};
+
 class PatchBay {
  public:
   /// Given the new `record`, before anything takes effect. If it throws, an activation is refused.
@@ -35,10 +41,13 @@ class PatchBay {
 
   /// What this receiver and its twin send, or are scheduled to.
   std::vector<SentStream> sent() const;
+  /// Whether none of those receivers can have any of these addresses, whatever it would say.
+  bool surely_owns(std::span<const SentStream> wanted, std::span<const Id> others) const;
   /// Whether a control system has made or scheduled any connection.
   bool has_connections() const { return !active_.empty() || due(); }
-  /// Takes what other receivers have `sent`. A connection gives way if a later request has given its address
-  /// to one of them, and a scheduled activation is not made at an address that is in use.
+  /// Takes what other receivers have `sent`. They have an address of this one's only if a disk has lost a
+  /// connection, or an earlier release granted it twice. The earlier connection then gives way, and a
+  /// scheduled activation is not made at an address that is in use.
   void hear(std::span<const SentStream> elsewhere);
   /// A copy that saves nothing, on which requests can be tried.
   PatchBay trial() const;
@@ -50,9 +59,8 @@ class PatchBay {
   /// What /staged answers.
   using Answer = std::variant<Json, Refusal>;
   /// Their activations are judged together, so two streams can swap addresses. `elsewhere` is what
-  /// other receivers have `sent`.
-  std::vector<Answer> patch(const std::vector<Patch>& patches, ShowTime now,
-                            std::span<const SentStream> elsewhere = {});
+  /// the other receivers have said. An address that a silent one may have is refused.
+  std::vector<Answer> patch(const std::vector<Patch>& patches, ShowTime now, const Elsewhere& elsewhere = {});
   /// Makes the scheduled activations that are due, in the order of their times.
   void poll(ShowTime now);
   /// When the next one is.
@@ -90,6 +98,11 @@ class PatchBay {
                                                   std::span<const SentStream> elsewhere = {}) const;
   /// Takes out of the batch, and into `refusals`, what would break a rule.
   void judge(Batch& batch, Refusals& refusals, std::span<const SentStream> elsewhere = {}) const;
+  /// Likewise, and what would send where a silent receiver may.
+  void judge_request(Batch& batch, Refusals& refusals, const Elsewhere& elsewhere,
+                     std::span<const SentStream> held) const;
+  /// What it has `sent`, and its addresses in the show file.
+  std::vector<SentStream> held() const;
   void activate(const Batch& batch, Refusals& refusals);
   /// Those of the batch that are not scheduled cancel what was.
   void schedule(const Batch& batch, Refusals& refusals);

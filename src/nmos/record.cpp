@@ -160,6 +160,7 @@ Record::Record(std::string_view text) {
     }
     if (json.contains("now")) written_at_ = ShowTime(read_time(json["now"]));
     if (json.contains("version")) version_ = json["version"];
+    gateways_ = json.value("gateways", gateways_);
     take_entries(json.at("streams"));
     if (json.contains(kCopies)) take_entries(json[kCopies]);
   } catch (const std::exception&) {
@@ -248,6 +249,12 @@ void Record::add(const LegOrders& ended, std::uint64_t version) {
   entries_.emplace(kEndedLegs, std::pair(kEndedLegs, std::move(entry)));
 }
 
+void Record::add_gateways(const Show& show) {
+  for (const auto& [id, node] : show.nodes) {
+    if (node.role == Role::kVenue && !entries_.empty()) gateways_.insert(static_cast<std::uint32_t>(id));
+  }
+}
+
 LegOrders Record::ended_legs() {
   LegOrders ended;
   read({.name = "ended legs"}, kEndedLegs, [&](const Json& entry) {
@@ -287,6 +294,7 @@ std::string Record::text(std::optional<ShowTime> now) const {
   Json json{{"format", kFormat}, {"streams", Json::object()}};
   if (now) json["now"] = time_text(*now);
   if (version_ > 0) json["version"] = version_;
+  if (!gateways_.empty()) json["gateways"] = gateways_;
   for (const auto& [kin, keyed] : entries_) {
     const auto& [key, entry] = keyed;
     if (now && key == kEndedLegs) continue;

@@ -32,6 +32,9 @@ class Record {
   /// To be added last, with the version of the show that the entries are of. A twin is not told of `ended`.
   void add(const LegOrders& ended, std::uint64_t version);
   LegOrders ended_legs();
+  /// To be added last, by a gateway: those of its show. None of them ever takes these connections over.
+  void add_gateways(const Show& show);
+  bool names_gateway(Id gateway) const { return gateways_.contains(static_cast<std::uint32_t>(gateway)); }
   /// The connected legs of twins that none of those streams has.
   LegOrders legs_lacking_in(std::span<const Stream> streams) const;
   /// With `now`, a twin can set the scheduled times by its own clock.
@@ -53,6 +56,7 @@ class Record {
   std::multimap<std::string, std::pair<std::string, Json>> entries_;
   std::optional<ShowTime> written_at_;
   std::uint64_t version_ = 0;
+  std::set<std::uint32_t> gateways_;
   std::string damage_;
 };
 

@@ -36,9 +36,11 @@ void connect_input(RtpInput& input, const Stream& stream, const Connection& conn
     input.media_clock_offset = connection.media_clock_offset.value_or(input.media_clock_offset);
 }
 
-void connect_output(RtpOutput& output, std::size_t layer, const Leg& leg, bool is_on) {
-  // The source that a control system was told must hold, wherever the new route would leave from.
-  if (std::exchange(output.layers[layer], leg.to) != leg.to) output.from = leg.source;
+void connect_output(RtpOutput& output, const Stream& stream, const Leg& leg, bool is_on) {
+  // The source that a control system was told must hold, wherever the new route would leave from. But a group
+  // leaves by its source's network, which must not be a guess.
+  const bool is_moved = std::exchange(output.layers[stream.layer], leg.to) != leg.to;
+  if (is_moved && !(stream.is_source_a_guess && is_multicast(leg.to))) output.from = leg.source;
   if (!is_on) output.switched_off.push_back(leg.to);
 }
 
@@ -174,6 +176,11 @@ bool collide(const Show& show, const Claim& one, const Claim& other) {
   return one.is_on && other.is_on && collide(show, one.sent, other.sent);
 }
 
+bool is_in_ranges(const NodeConfig& receiver, const Address& address) {
+  return std::ranges::any_of(receiver.nmos.ranges,
+                             [&](const AddressRange& range) { return range.contains(address); });
+}
+
 std::optional<std::string> conflict_of(const Show& show, const std::multimap<Address, Claim>& claims,
                                        const Claim& claim) {
   const std::string to = claim.sent.to.to_string();
@@ -181,12 +188,26 @@ std::optional<std::string> conflict_of(const Show& show, const std::multimap<Add
     return "streams that share an `sdp` need even ports, with RTCP above each";
   if (const NodeConfig* node = node_at(show, claim.sent.to); node != nullptr && claim.is_on)
     return fmt::format("{} is where the traffic of {} comes in", to, node->name);
+  const NodeConfig& own = show.nodes.at(claim.sent.receiver);
+  const auto is_other_with_nmos = [&](const NodeConfig& node) {
+    return node.id != own.id && node.id != own.twin && node.nmos.listen.is_set();
+  };
+  std::optional<std::string> reserved;
   for (auto [entry, end] = claims.equal_range(claim.sent.to); entry != end; ++entry) {
+    if (!collide(show, claim, entry->second)) continue;
     const SentStream& other = entry->second.sent;
-    if (collide(show, claim, entry->second))
-      return fmt::format("{} is where {} already sends {}", to, show.name_of(other.receiver), other.name);
+    const NodeConfig& owner = show.nodes.at(other.receiver);
+    if (entry->second.output == nullptr || !is_other_with_nmos(owner))
+      return fmt::format("{} is where {} already sends {}", to, owner.name, other.name);
+    // Its stream may be elsewhere, or off. But it can always come back without asking.
+    reserved =
+        fmt::format("{} is reserved for {}, as the show file's address for {}", to, owner.name, other.name);
   }
-  return std::nullopt;
+  for (const auto& [id, node] : show.nodes) {
+    if (claim.is_on && is_other_with_nmos(node) && is_in_ranges(node, claim.sent.to))
+      return fmt::format("{} is reserved for {}, by its `nmos.ranges`", to, node.name);
+  }
+  return reserved;
 }
 
 std::map<std::string, std::string> sender_conflicts(const Show& show, Id self,
@@ -215,7 +236,7 @@ Show with_connections(Show show, Id self, const Machine& machine, std::span<cons
     if (connection == nullptr) continue;
     if (!stream.is_sender()) connect_input(input_of(show, stream), stream, *connection, machine);
     for (std::size_t leg = 0; stream.is_sender() && leg < receivers.size(); ++leg) {
-      connect_output(output_of(show, stream, receivers[leg]), stream.layer, connection->legs[leg],
+      connect_output(output_of(show, stream, receivers[leg]), stream, connection->legs[leg],
                      connection->is_on(leg));
     }
   }
@@ -243,6 +264,21 @@ std::map<std::string, std::string> find_conflicts(const Show& connected, Id self
   return connected.nodes.at(self).role == Role::kVenue
              ? input_conflicts(connected, self, streams)
              : sender_conflicts(connected, self, streams, elsewhere);
+}
+
+std::optional<Id> possible_user(const Show& show, const SentStream& wanted, std::span<const SentStream> held,
+                                std::span<const Id> silent) {
+  const auto covers_it = [&](const SentStream& own) {
+    return own.to == wanted.to && (!own.from || own.from == wanted.from || !is_source_specific_group(own.to));
+  };
+  if (std::ranges::any_of(held, covers_it)) return std::nullopt;
+  for (const Id own : show.nodes.at(wanted.receiver).with_twin()) {
+    if (is_in_ranges(show.nodes.at(own), wanted.to)) return std::nullopt;
+  }
+  for (const Id other : silent) {
+    if (collide(show, wanted, SentStream{.to = wanted.to, .receiver = other})) return other;
+  }
+  return std::nullopt;
 }
 
 }  // namespace framelock::nmos

@@ -22,4 +22,9 @@ std::map<std::string, std::string> find_conflicts(const Show& connected, Id self
                                                   std::span<const Stream> streams,
                                                   std::span<const SentStream> elsewhere = {});
 
+/// The first of the `silent` receivers that may be sending where `wanted` is to go. None can be if that is in
+/// this receiver's ranges, or is among what it has `held`.
+std::optional<Id> possible_user(const Show& show, const SentStream& wanted, std::span<const SentStream> held,
+                                std::span<const Id> silent);
+
 }  // namespace framelock::nmos

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/circular_buffer.hpp>
-#include <charconv>
 #include <deque>
 
 #include "io/fail_alone.h"
@@ -30,8 +29,10 @@ constexpr Duration kDiskRetryInterval = 1s;
 constexpr Duration kRegistryInterval = 100ms;
 constexpr Duration kTwinInterval = 250ms;
 constexpr Duration kLookoutInterval = 500ms;
-/// A dead machine must not hold up each of many connections.
-constexpr Duration kPassOverTime = 5s;
+/// For a twin before a change, and for all while addresses are held.
+constexpr Duration kShortPatience = 500ms;
+/// For the other receivers, whose silence may refuse a change.
+constexpr Duration kNeighbourPatience = 1s;
 constexpr Duration kRequestTime = 2s;
 /// After this long, a client may have given a request up and turned to the twin.
 constexpr Duration kClientsPatience = 1s;
@@ -42,7 +43,7 @@ constexpr const char* kWithNews = "?news";
 /// Far below a process's limit of descriptors, which its cameras need too.
 constexpr std::size_t kMaxConnections = 128;
 
-static_assert(rtp::AddressHold::kLongestAbsence < Neighbours::kLongestWait);
+static_assert(rtp::AddressHold::kLongestAbsence < kShortPatience);
 
 bool is_old(const http::Request& request) {
   return ArrivedAt::clock::now() - request.arrived > kClientsPatience;
@@ -66,7 +67,7 @@ Machine this_machine(HostTable hosts) {
       return std::nullopt;
     }
   };
-  return {list_interfaces(), address_toward, std::move(hosts)};
+  return {list_interfaces(), address_toward, std::move(hosts), is_route_a_guess};
 }
 
 }  // namespace
@@ -97,7 +98,6 @@ class Server::Parts final : private http::Handler {
     thread_.post([this] { look_out(); });
     thread_.every(kLookoutInterval, [this] { look_out(); });
     registry_thread_.every(kRegistryInterval, [this] { register_all(); });
-    lookout_thread_.every(kLookoutInterval, [this] { look_for_those_passed_over(); });
     twin_thread_.every(kTwinInterval, [this] { ask_twin(); });
     for (ServiceThread* thread :
          {&thread_, &registry_thread_, &twin_thread_, &neighbour_thread_, &lookout_thread_})
@@ -159,6 +159,12 @@ class Server::Parts final : private http::Handler {
     std::string stream;
   };
 
+  struct Change {
+    http::Request request;
+    http::Reply reply;
+    std::vector<Id> silent;  ///< Found so while it waited, which spares it a wait of its own.
+  };
+
   /// A change that came on a quiet connection.
   struct Waiter {
     const http::Request* request = nullptr;  ///< Only compared. A later one may have the same address.
@@ -198,20 +204,15 @@ class Server::Parts final : private http::Handler {
 
   void handle(const http::Request& request, http::Reply reply) override {
     if (request.target == std::string(kRecordPath) + kWithNews) ask_twin_soon(has_heard_news_, "");
+    if (request.target == kSentPath && is_unread_)
+      return reply(refusal_response(Refusal("it cannot read its saved connections", 503)));
     if (request.target == kSentPath && !changes_.empty()) return reply(sent_response(sent_or_asked_for()));
-    if (const std::string back = std::string(kSentPath) + kBackQuery; request.target.starts_with(back))
-      return welcome(std::string_view(request.target).substr(back.size()), request, std::move(reply));
     if (!is_accepted_change(bay_.node(), request))
       return reply(answer(bay_, view_.get()->resources, request, platform_.wall()));
     if (may_be_overtaken(request)) return reply(held_up_response());
     let_in_.push_back({read_at(request), ArrivedAt::clock::now(), stream_in(request)});
-    changes_.emplace_back(request, std::move(reply));
-    neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
-      // This node may have been away. A twin that is known to be silent is not waited for.
-      if (twin_trouble_.get()->empty()) ask_twin("", Neighbours::kLongestWait);
-      thread_.post([this, elsewhere = neighbours_.ask(*show, self)] { make_next_change(elsewhere); });
-      passes_over_until_ = neighbours_.passes_over_until();
-    });
+    changes_.push_back({request, std::move(reply)});
+    if (changes_.size() == 1) begin_next_change();
   }
 
   /// A network that was down delivers it late, when its client may have made another change, here or at the
@@ -242,26 +243,50 @@ class Server::Parts final : private http::Handler {
     });
   }
 
-  /// Changes that are under way may have been judged without that receiver, so its answer waits behind them.
-  void welcome(std::string_view receiver, http::Request request, http::Reply reply) {
-    std::uint32_t id = 0;
-    std::from_chars(receiver.begin(), receiver.end(), id);
-    request.target = kSentPath;
-    neighbour_thread_.post([this, id, request = std::move(request), reply = std::move(reply)] {
-      neighbours_.welcome(Id{id});
-      thread_.post([this, request, reply] { handle(request, reply); });
+  void begin_next_change() {
+    neighbour_thread_.post([this] {
+      // This node may have been away. A twin that is known to be silent is not waited for.
+      if (twin_trouble_.get()->empty()) ask_twin("", kShortPatience);
+      thread_.post([this] { ask_for_next_change(); });
     });
   }
 
-  void make_next_change(std::span<const SentStream> elsewhere) {
-    const http::Request request = std::move(changes_.front().first);
-    const http::Reply reply = std::move(changes_.front().second);
+  /// One that takes no new address waits for no other receiver, so a dead machine does not slow it.
+  void ask_for_next_change() {
+    const std::vector<Id> others = neighbours_of(*file_, bay_.node().id);
+    // Any that is not asked counts as silent. A refusal names the first.
+    Elsewhere unasked{.silent = changes_.front().silent};
+    std::erase_if(unasked.silent, [&](Id id) { return !file_->nodes.contains(id); });
+    const bool is_hopeless = !unasked.silent.empty();
+    unasked.silent.insert(unasked.silent.end(), others.begin(), others.end());
+    if (others.empty() || is_hopeless || takes_only_its_own(changes_.front().request, others))
+      return make_next_change(unasked, false);
+    neighbour_thread_.post([this, show = file_, self = bay_.node().id] {
+      thread_.post([this, show, elsewhere = ask_neighbours(*show, self, kNeighbourPatience)] {
+        if (show != file_) return ask_for_next_change();  // It may have other receivers.
+        for (Change& waiting : changes_) waiting.silent = elsewhere.silent;
+        make_next_change(elsewhere, true);
+      });
+    });
+  }
+
+  bool takes_only_its_own(const http::Request& request, std::span<const Id> others) const {
+    PatchBay trial = bay_.trial();
+    run_or_fail_alone([&] { answer(trial, view_.get()->resources, request, platform_.wall()); });
+    return bay_.surely_owns(trial.sent(), others);
+  }
+
+  void make_next_change(const Elsewhere& elsewhere, bool has_asked) {
+    const http::Request request = std::move(changes_.front().request);
+    const http::Reply reply = std::move(changes_.front().reply);
     changes_.pop_front();
+    if (!changes_.empty()) begin_next_change();
     if (request.arrived < followed_at_ && is_old(request)) return reply(held_up_response());
     http::Response response = http::failure_response();
     run_or_fail_alone(
         [&] { response = answer(bay_, view_.get()->resources, request, platform_.wall(), elsewhere); });
-    if (response.status < 300) heard_since_.emplace(elsewhere.begin(), elsewhere.end());
+    has_changed_ = has_changed_ || response.status < 300;
+    if (has_asked && response.status < 300) heard_since_ = elsewhere.sent;
     ask_twin_soon(has_news_, kWithNews);
     poll();
     reply(std::move(response));
@@ -271,42 +296,35 @@ class Server::Parts final : private http::Handler {
   std::vector<SentStream> sent_or_asked_for() const {
     std::vector<SentStream> all = bay_.sent();
     PatchBay trial = bay_.trial();
-    for (const auto& [request, reply] : changes_) {
-      answer(trial, view_.get()->resources, request, platform_.wall());
+    for (const Change& change : changes_) {
+      answer(trial, view_.get()->resources, change.request, platform_.wall());
       for (const SentStream& sent : trial.sent()) all.emplace_back(sent).order.reset();
     }
     return all;
   }
 
-  /// While this receiver did not answer, another may have been given one of its addresses.
+  /// While this receiver was away, its twin may have given an address to another stream. And a disk that has
+  /// gone back may list one that another receiver has had since.
   void look_out() {
     const MonoTime asked = platform_.now();
     const bool is_back = is_held(asked);
     if (!bay_.has_connections()) return hold_.lift(asked);
     if (std::exchange(is_looking_out_, true)) return;
+    has_changed_ = false;
     heard_since_.reset();
     lookout_thread_.post([this, asked, is_back, show = bay_.show(), self = bay_.node().id] {
-      if (is_back) ask_twin("", Neighbours::kLongestWait);
-      thread_.post([this, asked, is_back, show, elsewhere = lookout_.ask(*show, self, is_back)] {
-        is_looking_out_ = false;
-        // A change since then may have taken or booked an address that they have left, by newer answers.
-        if (show == bay_.show() || heard_since_) {
-          bay_.hear(heard_since_.value_or(elsewhere));
-          publish();
-          if (is_back) hold_.lift(asked);
-        }
-        if (is_held(platform_.now())) look_out();
-      });
-    });
-  }
-
-  /// A receiver that was only cut off does not say that it is back.
-  void look_for_those_passed_over() {
-    if (platform_.now() >= passes_over_until_.load()) return;
-    const auto view = view_.get();
-    lookout_.ask(*view->show, view->self);
-    neighbour_thread_.post([this, heard = lookout_.heard()] {
-      for (const Id receiver : heard) neighbours_.welcome(receiver);
+      if (is_back) ask_twin("", kShortPatience);
+      thread_.post(
+          [this, asked, is_back, show, elsewhere = ask_neighbours(*show, self, kShortPatience).sent] {
+            is_looking_out_ = false;
+            // A change since then may have taken or booked an address that they have left, by newer answers.
+            if (show == bay_.show() || has_changed_) {
+              bay_.hear(heard_since_.value_or(elsewhere));
+              publish();
+              if (is_back) hold_.lift(asked);
+            }
+            if (is_held(platform_.now())) look_out();
+          });
     });
   }
 
@@ -456,7 +474,6 @@ class Server::Parts final : private http::Handler {
   ServiceThread lookout_thread_;
   asio::steady_timer timer_{thread_.context()};
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<MonoTime> passes_over_until_{};
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> has_heard_news_ = false;
 
@@ -466,16 +483,13 @@ class Server::Parts final : private http::Handler {
   std::function<void(const ShowPtr&)> connect_;
   std::string unreadable_;
   bool is_looking_out_ = false;
-  std::optional<std::vector<SentStream>> heard_since_;     ///< For a change, since the lookout asked.
+  bool has_changed_ = false;                               ///< By a request, since the lookout asked.
+  std::optional<std::vector<SentStream>> heard_since_;     ///< For such a change.
   boost::circular_buffer<LetIn> let_in_{kMaxConnections};  ///< The last changes.
   mutable boost::circular_buffer<Waiter> made_to_wait_{kMaxConnections};
   ArrivedAt followed_at_;  ///< When the twin last had news.
   std::map<std::string, ShowTime> logged_;
-  /// In the order that they came, each until the other receivers have been asked.
-  std::deque<std::pair<http::Request, http::Reply>> changes_;
-
-  Neighbours neighbours_{platform_, kPassOverTime};
-  Neighbours lookout_{platform_, 0s};
+  std::deque<Change> changes_;  ///< In the order that they came. The first is under way.
 
   std::string registry_;
   std::vector<Address> registry_addresses_;

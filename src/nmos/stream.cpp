@@ -131,6 +131,8 @@ class Lister {
           {.to = rtp.layers[stream.layer],
            .source = rtp.from ? *rtp.from : address_toward(rtp.layers.front(), rtp.interface)});
       stream.in_file.push_back(words_for(rtp.layers[stream.layer], rtp.from, rtp.interface));
+      stream.is_source_a_guess = !rtp.from && rtp.interface.empty() && machine_.is_route_a_guess &&
+                                 machine_.is_route_a_guess(rtp.layers.front());
     }
     add(std::move(stream));
   }

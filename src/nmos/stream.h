@@ -16,6 +16,8 @@ struct Machine {
   /// This machine's address on the way to that one, through that interface or any. Empty without a route.
   std::function<std::optional<Address>(const Address& to, const std::string& interface)> address_toward;
   HostTable hosts;  ///< Where the show file's host names are now.
+  /// As in io/interfaces.h. It may be empty.
+  std::function<bool(const Address& to)> is_route_a_guess;
 
   /// Null if none has the address.
   const Interface* interface_with(const Address& address) const;
@@ -63,6 +65,7 @@ struct Stream {
   Rate shows_rate;        ///< Twice `rate`, for a `half_rate` camera.
   std::vector<Leg> legs;  ///< As the show file has them.
   std::vector<LegInFile> in_file;
+  bool is_source_a_guess = false;  ///< Of a sender: neither the show file nor a route says which network.
 
   bool is_sender() const { return kind == Kind::kSender; }
   bool operator==(const Stream&) const = default;

@@ -1,4 +1,5 @@
-// Keeps a receiver that has been away from sending to addresses that may have been given to another.
+// Keeps a receiver that has been away from sending to addresses that may have gone to another stream:
+// by its twin, or before its disk went back.
 #pragma once
 
 #include <atomic>
@@ -14,7 +15,7 @@ namespace framelock::rtp {
 /// has asked the other receivers. Any thread may call it.
 class AddressHold {
  public:
-  /// Longer than a sending thread ever sleeps, and shorter than a neighbour waits before it takes an address.
+  /// Longer than a sending thread ever sleeps, and shorter than its twin waits for it before a change.
   static constexpr Duration kLongestAbsence = 400ms;
 
   /// It also notes that the process is running.

@@ -3,6 +3,7 @@
 #include "media/essence.h"
 #include "rtp/media_clock.h"
 #include "rtp/sockets.h"
+#include "show/address_kind.h"
 
 namespace framelock::rtp {
 namespace {
@@ -49,6 +50,12 @@ void Destination::open() {
   for (std::size_t layer = 0; needs_sockets_ && layer < origins_.size(); ++layer) {
     const Address& to = setting_.layers[layer];
     try {
+      if (lacks_network(to)) {
+        ways_[to].socket.reset();
+        throw std::system_error(ENETUNREACH, std::system_category(),
+                                "this machine has several networks and no route for " + to.to_string() +
+                                    " but the default, so add one, or give an `interface`");
+      }
       ways_[to].routed_from = routed_source(to, setting_.interface);
       origins_[layer] = origin_toward(to, setting_.interface);
       if (setting_.from) origins_[layer].address = *setting_.from;
@@ -62,12 +69,17 @@ void Destination::open() {
   needs_sockets_ = false;
 }
 
+bool Destination::lacks_network(const Address& to) const {
+  return is_multicast(to) && setting_.interface.empty() && !setting_.from && is_route_a_guess(to);
+}
+
 /// A socket that is bound to an address keeps to that address's network, wherever its group is routed later.
 void Destination::check_routes() {
   if (needs_sockets_ || setting_.from) return;
   try {
     needs_sockets_ = std::ranges::any_of(ways_, [&](const auto& way) {
-      return routed_source(way.first, setting_.interface) != way.second.routed_from;
+      return lacks_network(way.first) ||
+             routed_source(way.first, setting_.interface) != way.second.routed_from;
     });
   } catch (const std::system_error&) {
     needs_sockets_ = true;

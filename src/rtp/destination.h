@@ -53,6 +53,8 @@ class Destination {
   bool is_switched_off(const Address& to) const {
     return std::ranges::count(setting_.switched_off, to) > 0 || (held_ && held_->contains(to));
   }
+  /// Whether that is a group, and nothing says by which of several networks it should leave.
+  bool lacks_network(const Address& to) const;
   bool send(const Batch& batch);
   void send_reports(FrameNumber frame) const;
 

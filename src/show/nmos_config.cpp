@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
 #include <regex>
 
 #include "show/address_kind.h"
@@ -21,7 +22,21 @@ std::string read_registry(const Setting& setting) {
   return url;
 }
 
-NmosConfig read_node(const Setting& table) {
+AddressRange read_range(const Setting& setting) {
+  const std::string text = setting.text();
+  const std::size_t slash = text.find('/');
+  const auto first = Address::parse_ip(text.substr(0, slash));
+  const int most_bits = first && first->v6 ? 128 : 32;
+  int bits = most_bits;
+  const char* const end = text.data() + text.size();
+  const bool has_length = slash == std::string::npos ||
+                          std::from_chars(&text[slash + 1], end, bits) == std::from_chars_result{end, {}};
+  if (!first || !has_length || bits < 0 || bits > most_bits)
+    setting.fail(R"(an IP address or a range is needed, such as "239.20.0.0/16")");
+  return {first.value(), bits};
+}
+
+NmosConfig read_node(const Setting& table, Role role) {
   NmosConfig nmos{.listen = table["listen"].address()};
   if (is_wildcard(nmos.listen) || is_multicast(nmos.listen))
     table["listen"].fail("must be one of this machine's addresses, since control systems are told to use it");
@@ -33,6 +48,10 @@ NmosConfig read_node(const Setting& table) {
   }
   if (table["accept"] && nmos.accept.empty())
     table["accept"].fail("must list an address; leave it out to accept loopback alone");
+  for (const Setting& item : table["ranges"].list()) {
+    if (role != Role::kReceiver) item.fail("only a receiver has ranges, which are where it may send");
+    nmos.ranges.push_back(read_range(item));
+  }
   return nmos;
 }
 
@@ -49,7 +68,30 @@ void check_twin(const Show& show, const NodeConfig& receiver, const Setting& pla
   }
 }
 
+/// No other receiver may have any of them, by a range or for a stream.
+void check_ranges(const Draft& draft, const NodeConfig& owner) {
+  const auto is_other = [&](Id receiver) { return receiver != owner.id && receiver != owner.twin; };
+  for (const AddressRange& range : owner.nmos.ranges) {
+    for (const auto& [id, node] : draft.show.nodes) {
+      const auto begins_in_it = [&](const AddressRange& other) { return range.contains(other.first); };
+      if (is_other(id) && std::ranges::any_of(node.nmos.ranges, begins_in_it))
+        draft.node_tables.at(owner.id)["nmos"]["ranges"].fail("overlaps a range of " + node.name);
+    }
+    for (const auto& [stream, place] : draft.sent_streams) {
+      if (is_other(stream.receiver) && range.contains(stream.to))
+        place.fail(fmt::format("{} is in the `nmos.ranges` of {}", stream.to.to_string(), owner.name));
+    }
+  }
+}
+
 }  // namespace
+
+bool AddressRange::contains(const Address& address) const {
+  for (int bit = 0; bit < bits; ++bit) {
+    if (((first.ip.at(bit / 8) ^ address.ip.at(bit / 8)) & (0x80 >> bit % 8)) != 0) return false;
+  }
+  return first.v6 == address.v6;
+}
 
 void read_nmos(Draft& draft, const Setting& file) {
   const std::filesystem::path folder = file["stores"].path("stores") / ".nmos";
@@ -57,12 +99,13 @@ void read_nmos(Draft& draft, const Setting& file) {
     if (node.role != Role::kVenue && node.role != Role::kReceiver) continue;
     const Setting table = draft.node_tables.at(id)["nmos"];
     if (!table) continue;
-    node.nmos = read_node(table);
+    node.nmos = read_node(table, node.role);
     node.nmos.store = folder / fmt::format("{:08x}.json", static_cast<std::uint32_t>(id));
   }
   for (const auto& [id, node] : draft.show.nodes) {
     if (node.nmos.listen.is_set() && node.has_twin())
       check_twin(draft.show, node, draft.node_tables.at(id)["nmos"]);
+    check_ranges(draft, node);
   }
 }
 

@@ -80,7 +80,7 @@ TEST_F(NmosSender, AutoIsWhatTheShowFileHas) {
 TEST_F(NmosSender, CannotTakeAnotherStreamsAddress) {
   const std::map<std::string, std::string> users{{"239.20.2.1", "world/out1/sound1"},
                                                  {"239.20.4.2", "layer 2 of world/split"},
-                                                 {"239.22.1.1", "h/blue already sends safe/out1"}};
+                                                 {"239.22.1.1", "is reserved for h/blue"}};
   for (const auto& [group, user] : users)
     EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to(group))), IsRefused(400, user));
   EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to("10.2.1.1", 7001))), IsRefused(400, "h/r1"));
@@ -372,11 +372,108 @@ TEST_F(NmosSender, CannotTakeAnAddressThatAnotherReceiverHasOrIsToHave) {
   PlantNode red("h/red");
   red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
   red.patch("safe/out1", scheduled(with_legs({sending_to("239.1.1.3"), Json::object()}), "relative", "8:0"));
-  node_.elsewhere = read_sent(red.ask({"GET", kSentPath}).body, id_of("h/red"));
+  node_.elsewhere.sent = read_sent(red.ask({"GET", kSentPath}).body, id_of("h/red"));
   for (const char* group : {"239.1.1.1", "239.1.1.2", "239.1.1.3"})
     EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to(group))),
                 IsRefused(400, "h/red already sends"));
   EXPECT_EQ(node_.connect("world/out1", one_leg(sending_to("239.1.1.4"))).status, 200);
+}
+
+TEST_F(NmosSender, TakesNoNewAddressWhileAnotherReceiverIsSilent) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  node_.elsewhere.silent = {id_of("h/blue")};
+  const Json elsewhere = one_leg(sending_to("239.1.1.2"));
+  EXPECT_THAT(node_.connect("world/out1", elsewhere), IsRefused(503, "h/blue does not answer"));
+  EXPECT_THAT(node_.patch("world/out1", scheduled(elsewhere, "relative", "8:0")),
+              IsRefused(503, "239.1.1.2"));
+  EXPECT_EQ(node_.bay.due(), std::nullopt);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
+
+  EXPECT_EQ(node_.connect("world/out1", {{"master_enable", false}}).status, 200);
+  EXPECT_THAT(node_.connect("world/out1", {{"master_enable", true}}), IsRefused(503, "239.1.1.1"));
+  Json back = one_leg(sending_to("239.20.1.1"));
+  back["master_enable"] = true;
+  EXPECT_EQ(node_.connect("world/out1", back).status, 200) << "the show file's address";
+}
+
+TEST_F(NmosSender, SwapsItsOwnAddressesWhileAnotherReceiverIsSilent) {
+  node_.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  node_.connect("world/out1/data", one_leg(sending_to("239.1.1.2")));
+  const auto move = [&](const char* name, const char* group) {
+    Json body = one_leg(sending_to(group));
+    body["activation"]["mode"] = "activate_immediate";
+    return PatchBay::Patch{node_.stream(name).id, body};
+  };
+  const Elsewhere silent{.silent = {id_of("h/red")}};
+  node_.bay.patch({move("world/out1", "239.1.1.2"), move("world/out1/data", "239.1.1.1")}, node_.now += 1s,
+                  silent);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.2:5004");
+  // The one that is refused stays where the other was to go.
+  node_.bay.patch({move("world/out1", "239.1.1.1"), move("world/out1/data", "239.1.1.3")}, node_.now += 1s,
+                  silent);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.2:5004");
+  EXPECT_EQ(sent_to(node_, "world/out1/data"), "239.1.1.1:5004");
+}
+
+std::string with_ranges(const std::string& text, const std::string& host, const std::string& ranges) {
+  return replaced(text, host + R"(:8090")", host + R"(:8090", nmos.ranges = )" + ranges);
+}
+
+TEST(NmosRanges, AreTheirReceiversAndItsTwinsWhoeverIsSilent) {
+  const std::string text = with_ranges(kPlant, "10.2.1.6", R"(["239.1.2.0/23", "10.8.0.77"])");
+  PlantNode red("h/red", text);
+  red.elsewhere.silent = {id_of("h/receiver")};
+  EXPECT_EQ(red.connect("safe/out1", with_legs({sending_to("239.1.3.255"), sending_to("10.8.0.77")})).status,
+            200);
+  EXPECT_THAT(red.connect("safe/out1", with_legs({sending_to("239.1.4.0"), sending_to("10.8.0.77")})),
+              IsRefused(503, "239.1.4.0"));
+  PlantNode other("h/receiver", text);
+  EXPECT_THAT(other.connect("world/out1", one_leg(sending_to("239.1.2.0"))),
+              IsRefused(400, "reserved for h/blue"));
+}
+
+TEST(NmosRanges, ANewOneEndsAnotherReceiversConnectionThere) {
+  PlantNode node("h/receiver");
+  node.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+  node.bay.reload(parse_show(with_ranges(kPlant, "10.2.1.5", R"("239.1.0.0/16")")), two_networks());
+  EXPECT_EQ(sent_to(node, "world/out1"), "off");
+  EXPECT_THAT(alarms_of(node), ElementsAre(HasSubstr("reserved for h/red")));
+}
+
+TEST(NmosRanges, MustBeWellFormedAndHoldNothingOfAnotherReceivers) {
+  const std::string reds = with_ranges(kPlant, "10.2.1.5", R"("239.1.0.0/16")");
+  for (const auto& [ranges, complaint] :
+       {std::pair(R"("239.0.0.0/33")", "a range is needed"),
+        {R"("239.2.0.0/")", "a range is needed"},
+        {R"("239.2.0.0/16x")", "a range is needed"},
+        {R"("plant/8")", "a range is needed"},
+        {R"("239.1.7.0/24")", "overlaps a range of h/receiver"},
+        {R"("239.21.0.0/16")", "239.21.1.1:5004 is in the `nmos.ranges`"}}) {
+    const std::string text = with_ranges(reds, "10.2.1.4", ranges);
+    EXPECT_THAT([&] { parse_show(text); }, testing::ThrowsMessage<std::exception>(HasSubstr(complaint)));
+  }
+}
+
+TEST_F(NmosSender, IsToldThatAnotherReceiversAddressInTheShowFileIsReservedUnlessItIsInUse) {
+  PlantNode red("h/red");
+  for (const bool is_on : {true, false}) {
+    red.connect("safe/out1", {{"master_enable", is_on}});
+    node_.elsewhere.sent = read_sent(red.ask({"GET", kSentPath}).body, id_of("h/red"));
+    EXPECT_THAT(node_.connect("world/out1", one_leg(sending_to("239.21.1.1"))),
+                IsRefused(400, is_on ? "h/red already sends" : "is reserved for h/red"));
+  }
+}
+
+TEST(NmosSource, ThatIsAGuessTiesNoGroupToItsNetwork) {
+  for (const bool is_guess : {false, true}) {
+    PlantNode node("h/receiver");
+    Machine machine = two_networks();
+    machine.is_route_a_guess = [&](const Address&) { return is_guess; };
+    node.bay.reload(parse_show(kPlant), machine);
+    node.connect("world/out1", one_leg(sending_to("239.1.1.1")));
+    EXPECT_EQ(output_of(*node.bay.show(), node.stream("world/out1"), id_of("h/receiver")).from.has_value(),
+              !is_guess);
+  }
 }
 
 TEST_F(NmosSender, OfTwoReceiversAtOneAddressTheEarlierGivesWayAndItsTwinFollows) {

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <set>
 
+#include <fstream>
 #include <future>
 
 #include "interop/patch.h"
@@ -199,7 +200,7 @@ class LiveNmosNeighbours : public testing::Test {
       [[hub]]
       name = "h"
       router = [{{ address = "{}" }}, {{ address = "{}" }}, {{ address = "{}" }}]
-      receiver = [{{ name = "a", address = "{}", nmos.listen = "{}" }}]
+      receiver = [{{ name = "a", address = "{}", nmos.listen = "{}", nmos.ranges = "127.9.0.0/16" }}]
       [[hub]]
       name = "far"
       receiver = [{{ name = "b", address = "{}", nmos.listen = "{}" }}]
@@ -242,6 +243,7 @@ class LiveNmosNeighbours : public testing::Test {
 
   interop::Patch patch_;
   std::array<Address, 2> apis_{patch_.port(), patch_.port()};
+  Address in_firsts_range_ = Address::parse("127.9.0.1:5004").value();
   std::filesystem::path file_;
   std::array<std::optional<Child>, 2> receivers_;
 };
@@ -249,18 +251,17 @@ class LiveNmosNeighbours : public testing::Test {
 TEST_F(LiveNmosNeighbours, AReceiverIsRefusedTheAddressThatAnotherWasGiven) {
   start(0);
   start(1);
-  // A neighbour that stalls for half a second counts as sending nothing, so each try has a new address.
   EXPECT_TRUE(eventually([&] {
     const Address device = patch_.port();
     if (move(0, device).status != 200) return false;
     const http::Response refused = move(1, device);
     return refused.status == 400 && refused.body.find("h/a already sends") != std::string::npos;
   })) << read_text_file(patch_.folder / "log");
-  EXPECT_EQ(move(1, patch_.port()).status, 200);
+  EXPECT_TRUE(eventually([&] { return move(1, patch_.port()).status == 200; }));
 }
 
 TEST_F(LiveNmosNeighbours, OneThatHasNoVersionDropsNoConnectionOnTheWordOfItsOwnFile) {
-  const Address to = patch_.port();
+  const Address to = in_firsts_range_;
   start(0);
   ASSERT_TRUE(eventually([&] { return move(0, to).status == 200; }));
   const std::string text = read_text_file(file_);
@@ -280,28 +281,46 @@ TEST_F(LiveNmosNeighbours, TwoThatAreAskedAtOnceDoNotBothAgree) {
     ASSERT_TRUE(eventually([&] { return move(receiver, patch_.port()).status == 200; }));
   for (int round = 0; round < 30; ++round) {
     const Address device = patch_.port();
-    const auto began = std::chrono::steady_clock::now();
     auto first = std::async(std::launch::async, [&] { return move(0, device).status; });
     const std::array statuses{move(1, device).status, first.get()};
-    // One that stalls for half a second counts as dead, and is passed over in the rounds after.
-    if (std::chrono::steady_clock::now() - began >= 500ms) return;
-    ASSERT_THAT(statuses, testing::Contains(400)) << round;
+    ASSERT_THAT(statuses, testing::Contains(testing::AnyOf(400, 503))) << round;
   }
 }
 
-TEST_F(LiveNmosNeighbours, OneThatReturnsLeavesItsAddressToTheOneThatWasPutInItsPlace) {
+TEST_F(LiveNmosNeighbours, BesideADeadOneAReceiverTakesOnlyWhatIsInItsRanges) {
   const Address device = patch_.port();
   start(0);
-  ASSERT_TRUE(eventually([&] { return move(0, device).status == 200; }));
-  receivers_[0].reset();
   start(1);
   ASSERT_TRUE(eventually([&] { return move(1, device).status == 200; }));
-  start(0);
-  EXPECT_TRUE(eventually([&] { return sends_to(0, device) == false; }));
+  receivers_[1].reset();
+  const http::Response refused = move(0, device);
+  EXPECT_EQ(refused.status, 503);
+  EXPECT_THAT(refused.body, testing::HasSubstr("far/b does not answer"));
+  EXPECT_EQ(move(0, in_firsts_range_).status, 200);
+  start(1);
   EXPECT_TRUE(eventually([&] { return sends_to(1, device) == true; }));
 }
 
-TEST_F(LiveNmosNeighbours, OneThatWakesSendsNothingToAnAddressThatWasGivenAwayMeanwhile) {
+TEST_F(LiveNmosNeighbours, OneThatReturnsWithAnOldDiskLeavesAnAddressToItsNewOwner) {
+  const Address device = patch_.port();
+  const std::filesystem::path store = load_show(file_)->nodes.at(id_of("h/a")).nmos.store;
+  start(0);
+  start(1);
+  ASSERT_TRUE(eventually([&] { return move(0, device).status == 200; }));
+  const std::string old_disk = read_text_file(store);
+  ASSERT_EQ(move(0, in_firsts_range_).status, 200);
+  ASSERT_TRUE(eventually([&] { return move(1, device).status == 200; }));
+  receivers_[0].reset();
+  std::ofstream(store) << old_disk;
+  start(0);
+  EXPECT_TRUE(eventually([&] {
+    return sends_to(0, device) == false &&
+           read_text_file(store).find("far/b already sends") != std::string::npos;
+  }));
+  EXPECT_TRUE(eventually([&] { return sends_to(1, device) == true; }));
+}
+
+TEST_F(LiveNmosNeighbours, OneThatIsPausedKeepsItsAddressToItself) {
   std::map<std::string, Child> routers;
   for (const char* name : {"h/r1", "h/r2", "h/r3"}) {
     routers.try_emplace(name, std::vector<std::string>{FRAMELOCK_PROGRAM, "router", file_, name},
@@ -331,19 +350,10 @@ TEST_F(LiveNmosNeighbours, OneThatWakesSendsNothingToAnAddressThatWasGivenAwayMe
   const std::uint32_t firsts = *ssrcs.begin();
 
   pause_first();
+  EXPECT_EQ(move(1, address).status, 503);
   receivers_[0]->signal(SIGCONT);
-  ASSERT_TRUE(eventually(gets_packets)) << "an address that is still its own";
-
-  pause_first();
-  ASSERT_TRUE(eventually([&] { return move(1, address).status == 200; }));
-  // The new owner is slow to answer, as one in another hub is.
-  receivers_[1]->signal(SIGSTOP);
-  receivers_[0]->signal(SIGCONT);
-  std::this_thread::sleep_for(150ms);
-  receivers_[1]->signal(SIGCONT);
-  ASSERT_TRUE(eventually([&] { return sends_to(0, address) == false; }));
-  gets_packets();
-  EXPECT_FALSE(ssrcs.contains(firsts));
+  ASSERT_TRUE(eventually(gets_packets));
+  EXPECT_THAT(ssrcs, testing::ElementsAre(firsts));
 }
 
 }  // namespace

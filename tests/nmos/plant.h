@@ -121,7 +121,7 @@ struct PlantNode {
   ShowTime now{1'800'000'000s};
   std::string disk;
   bool is_disk_full = false;
-  std::vector<SentStream> elsewhere;
+  Elsewhere elsewhere;
   PatchBay bay;
   Resources resources;
 };

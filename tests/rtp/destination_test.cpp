@@ -1,62 +1,72 @@
 #include "rtp/destination.h"
 
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
-#include <sched.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <fstream>
+#include <gmock/gmock.h>
 
 #include "rtp/streams.h"
+#include "support/own_network.h"
 
 namespace framelock::rtp {
 namespace {
 
-constexpr int kNoNamespace = 77;
-
-bool run(const std::string& commands) {
-  return std::system(("PATH=$PATH:/usr/sbin; " + commands).c_str()) == 0;  // NOLINT(concurrency-mt-unsafe)
+RtpOutput output_to(std::string_view address) {
+  return {.format = kRaw, .layers = {*Address::parse(address)}};
 }
 
-/// In a network of its own. Returns the last byte of the address that it ends up sending from.
-int origin_in_own_network(bool gets_its_route) {
-  const std::string user = std::to_string(getuid());
-  if (unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0) return kNoNamespace;
-  std::ofstream("/proc/self/uid_map") << "0 " + user + " 1";
-  if (!run("ip link add wan up type veth peer name plant && ip link set plant up && "
-           "ip address add 10.1.0.1/24 dev wan && ip address add 10.2.0.2/24 dev plant && "
-           "ip route add default dev wan"))
-    return kNoNamespace;
-  Destination stream({}, Id{}, {.format = kRaw, .layers = {*Address::parse("239.30.0.1:5004")}});
-  stream.open();
-  stream.check_routes();
-  if (stream.needs_sockets() || stream.origins()[0].address.ip_string() != "10.1.0.1") return 0;
-  if (!gets_its_route) return 1;
-  if (!run("ip route add 239.0.0.0/8 dev plant")) return 0;
+/// The address that it sends from once it has looked at the routes, or why it waits.
+std::string origin_of(Destination& stream) try {
   stream.check_routes();
   stream.open();
-  return stream.origins()[0].address.ip[3];
+  return stream.origins()[0].address.ip_string();
+} catch (const std::system_error& error) {
+  return error.what();
 }
 
-int origin(bool gets_its_route) {
-  const pid_t child = fork();
-  if (child == 0) _exit(origin_in_own_network(gets_its_route));
-  int status = 0;
-  EXPECT_EQ(waitpid(child, &status, 0), child);
-  return WEXITSTATUS(status);
+std::string origin_of(const RtpOutput& setting) {
+  Destination stream({}, Id{}, setting);
+  return origin_of(stream);
 }
 
-TEST(Destination, FollowsItsGroupToANetworkThatComesLate) {
-  const int last_byte = origin(true);
-  if (last_byte == kNoNamespace) GTEST_SKIP() << "This machine does not let users make namespaces.";
-  EXPECT_EQ(last_byte, 2);
+auto waits() { return testing::HasSubstr("give an `interface`"); }
+
+TEST(Destination, FollowsItsGroupFromOneNetworkToAnother) {
+  in_own_network([] {
+    ip("route add 239.0.0.0/8 dev wan");
+    Destination stream({}, Id{}, output_to("239.30.0.1:5004"));
+    EXPECT_EQ(origin_of(stream), "10.1.0.1");
+    stream.check_routes();
+    EXPECT_FALSE(stream.needs_sockets());
+    ip("route replace 239.0.0.0/8 dev plant");
+    EXPECT_EQ(origin_of(stream), "10.2.0.1");
+  });
 }
 
-TEST(Destination, KnownBugSendsNoGroupByTheUplinkUntilItsRouteComes) {
-  const int last_byte = origin(false);
-  if (last_byte == kNoNamespace) GTEST_SKIP() << "This machine does not let users make namespaces.";
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(last_byte, 1), "last_byte");
+TEST(Destination, SendsNoGroupByTheUplinkBeforeItsRouteComesOrAfterItGoes) {
+  in_own_network([] {
+    Destination stream({}, Id{}, output_to("239.30.0.1:5004"));
+    EXPECT_THAT(origin_of(stream), waits());
+    ip("route add 224.0.0.0/4 dev plant");
+    EXPECT_EQ(origin_of(stream), "10.2.0.1");
+    ip("link set plant down");
+    EXPECT_THAT(origin_of(stream), waits());
+
+    EXPECT_THAT(origin_of(output_to("[ff15::1]:5004")), waits());
+    ip("route add multicast ff15::/16 dev wan table local");
+    EXPECT_EQ(origin_of(output_to("[ff15::1]:5004")), "fd01::1");
+  });
+}
+
+TEST(Destination, NeedsNoRouteOfItsOwnIfItIsNoGroupOrNamesItsNetworkOrThereIsOnlyOne) {
+  in_own_network([] {
+    EXPECT_EQ(origin_of(output_to("10.7.0.1:5004")), "10.1.0.1");
+    RtpOutput setting = output_to("239.30.0.1:5004");
+    setting.interface = "plant";
+    EXPECT_EQ(origin_of(setting), "10.2.0.1");
+    setting = output_to("239.30.0.1:5004");
+    setting.from = Address::parse_ip("10.2.0.1");
+    EXPECT_EQ(origin_of(setting), "10.2.0.1");
+    ip("link delete plant\nlink set wan-end multicast off");
+    EXPECT_EQ(origin_of(output_to("239.30.0.1:5004")), "10.1.0.1");
+  });
 }
 
 }  // namespace

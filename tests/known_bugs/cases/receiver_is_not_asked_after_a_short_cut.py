@@ -26,7 +26,7 @@ with Nodes(whole_text([venue_keys([camera_keys()])], [hub], [output_keys(rtp=rtp
     second.must("p/out0", to_port(ADDRESSES[0]))
     rules("add " + CUT)
     if not CONTROL:
-        first.must("p/out0", to_port(ADDRESSES[1]))
+        first.patch("p/out0", to_port(ADDRESSES[1]))
     time.sleep(0.5)
     rules("del " + CUT)
     time.sleep(2)

@@ -1,4 +1,4 @@
-"""Two receivers cannot reach each other's NMOS ports. A control system that reaches both gives each the same address, and the device gets two streams.
+"""Two receivers cannot reach each other's NMOS ports. A control system that reaches both asks each for the same address. The device must not get two streams.
 With --control they reach each other."""
 import socket
 import subprocess
@@ -23,9 +23,10 @@ with Nodes(whole_text([venue_keys([camera_keys()])], [hub], [output_keys(rtp=rtp
     show.bring_up("v", *HUB, NAMES[1])
     time.sleep(2)
     first, second = ByLabel(0), ByLabel(1)
-    first.must("p/out0", to_port(ADDRESSES[0]))
-    second.patch("p/out0", to_port(ADDRESSES[0]))
+    answers = [receiver.patch("p/out0", to_port(ADDRESSES[0]))[0] for receiver in (first, second)]
     time.sleep(3)
     ports = [ports_of(receiver, "p/out0") for receiver in (first, second)]
-    expect(f"one receiver sends to {ADDRESSES[0]}", ports, ports.count(ADDRESSES[:1]) == 1)
+    wanted = [200, 400] if CONTROL else [503, 503]
+    expect(f"{wanted}, and only a receiver that agreed sends to {ADDRESSES[0]}", f"{answers}, {ports}",
+           answers == wanted and [each == ADDRESSES[:1] for each in ports] == [answer == 200 for answer in answers])
 finish()
