@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "rtp/media_clock.h"
-#include "show/sound_format.h"
 
 namespace framelock::rtp {
 namespace {

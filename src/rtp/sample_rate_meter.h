@@ -5,6 +5,7 @@
 #include <boost/circular_buffer.hpp>
 #include <optional>
 
+#include "show/sound_format.h"
 #include "time/time.h"
 
 namespace framelock::rtp {
@@ -31,6 +32,10 @@ class SampleRateMeter {
   std::optional<int> other_rate() const { return changed_to_ ? changed_to_ : other_rate_; }
   /// What comes too fast has yet to catch up with its old time, so it may only be a backlog.
   bool may_be_backlog() const { return changed_to_ && !other_rate_ && is_catching_up_; }
+  /// It has kept time, and now seems to have another rate, which may yet prove to be a queue or a backlog.
+  bool is_in_doubt() const {
+    return is_right_ == true && changed_to_ && (changed_to_ < kSampleRate || is_catching_up_);
+  }
   /// Samples that the source gains in a second.
   double drift() const { return drift_; }
 

@@ -98,18 +98,41 @@ bool SoundFeed::take(Packet packet) {
   if (!is_locked_) packet.timestamp = counter_.count(packet.sequence, packet.timestamp, samples);
   check_format(packet);
   if (misfits_ > 1 || packet.payload.size() % format_.sample_bytes() != 0) return false;
+  const MonoTime last_at = std::exchange(whole_at, owner_.now());
+  if (owner_.timebase().locked) {
+    const ShowTime now = owner_.timebase().show(owner_.now());
+    if (last_at != MonoTime::min()) steering_.note_gap(now, whole_at - last_at);
+    // The time that the gateway itself has held a packet says nothing of its source.
+    const ShowTime arrival = now - owner_.held_for();
+    time(now, {now, arrival - span_of(samples, kSampleRate), packet.timestamp, packet.ntp(ntp_extension_)});
+  }
+  if (meter_.is_in_doubt()) {
+    hold(packet);
+    return true;
+  }
+  for (held_bytes_ = 0; !held_.empty(); held_.pop_front()) use(held_.front().view());
+  return use(packet);
+}
+
+/// What is older than the longest delay could not air.
+void SoundFeed::hold(const Packet& packet) {
+  if (held_.empty()) doubted_at_ = owner_.now();
+  held_.emplace_back(packet);
+  held_bytes_ += packet.payload.size();
+  for (; held_bytes_ > samples_of(kMaxDelay) * format_.sample_bytes(); held_.pop_front())
+    held_bytes_ -= held_.front().view().payload.size();
+}
+
+/// False if it has had the packet before.
+bool SoundFeed::use(const Packet& packet) {
   const bool is_new = ring_.put(packet.timestamp, packet.payload);
   if (is_new && !is_locked_) coded_.scan(packet.timestamp, packet.payload);
-  const MonoTime last_at = std::exchange(whole_at, owner_.now());
-  if (!owner_.timebase().locked) return is_new;
-
-  const ShowTime now = owner_.timebase().show(owner_.now());
-  if (last_at != MonoTime::min()) steering_.note_gap(now, whole_at - last_at);
-  // The time that the gateway itself has held a packet says nothing of its source.
-  const ShowTime arrival = now - owner_.held_for();
-  time(now, {now, arrival - span_of(samples, kSampleRate), packet.timestamp, packet.ntp(ntp_extension_)});
   // Timestamps that tell the time are proof enough of the rate to begin with.
-  if (misfits_ == 0 && meter_.is_right().value_or(is_locked_)) make_frames(now, packet.timestamp + samples);
+  if (owner_.timebase().locked && misfits_ == 0 && meter_.is_right().value_or(is_locked_)) {
+    make_frames(
+        owner_.timebase().show(owner_.now()),
+        packet.timestamp + static_cast<std::uint32_t>(packet.payload.size() / format_.sample_bytes()));
+  }
   return is_new;
 }
 
@@ -145,7 +168,9 @@ void SoundFeed::time(ShowTime now, const Block& packet) {
 }
 
 void SoundFeed::read_clock(ShowTime now, const Block& block) {
-  if (meter_.may_be_backlog()) return;
+  // A doubt raises no alarm for as long as all that is held could still air.
+  const Duration held_for = held_.empty() ? 0s : owner_.now() - doubted_at_;
+  if (meter_.may_be_backlog() || (meter_.is_in_doubt() && held_for < owner_.room())) return;
   if (const auto rate = meter_.other_rate())
     return note(Cause::kRate,
                 fmt::format("sends {} samples a second, but is set to {}", *rate, format_.to_string()));
@@ -199,7 +224,8 @@ void SoundFeed::make_frames_until(std::int64_t reached) {
     waits_.try_emplace(frame, owner_.now() + kPatience);
   for (; !waits_.empty() || first_sample(rate_, next_frame_ + 1) <= reached; waits_.erase(next_frame_++)) {
     if (make_frame(next_frame_)) continue;
-    if (owner_.now() < due()) return;
+    // Held sound comes all at once, and must not overrun the ring while a hole is waited for.
+    if (owner_.now() < due() && std::ssize(waits_) < rate_.frames_in(kLongestGap) - 1) return;
     lose_frame();
   }
 }

@@ -1,6 +1,7 @@
 // One sender's sound (ST 2110-30 and -31), cut into the show's frames.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "rtp/coded_sound.h"
@@ -15,7 +16,8 @@ namespace framelock::rtp {
 
 /// A locked source's samples go into the frame that their timestamps name, untouched. Any other's are
 /// resampled along a course. A frame that lacks a sample is dropped whole, so that a twin's can stand in for
-/// it, or a receiver fade round it.
+/// it, or a receiver fade round it. Sound whose rate is in doubt is held, and goes on late if the doubt
+/// clears.
 class SoundFeed final : public Feed {
  public:
   /// How long a missing packet is waited for, once the rest of its frame is due.
@@ -44,6 +46,8 @@ class SoundFeed final : public Feed {
 
   bool set_aside(const Packet& packet);
   bool take(Packet packet);
+  void hold(const Packet& packet);
+  bool use(const Packet& packet);
   void check_format(const Packet& packet);
   void time(ShowTime now, const Block& packet);
   void read_clock(ShowTime now, const Block& block);
@@ -70,6 +74,10 @@ class SoundFeed final : public Feed {
   Steering steering_;
   bool is_guided_ = false;  ///< The course has been settled with any twin.
   bool has_slipped_ = false;
+
+  std::deque<StoredPacket> held_;  ///< Since its rate came into doubt.
+  std::size_t held_bytes_ = 0;
+  MonoTime doubted_at_;
 
   SampleRing ring_;
   FrameNumber next_frame_ = 0;

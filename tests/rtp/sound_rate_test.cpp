@@ -56,15 +56,18 @@ struct Outcome {
 };
 
 /// The packets keep their order. With `is_lost`, the way is a second leg's, beside a first that loses some.
-Outcome play(Timing timing, int packet_ms, const Way& way, const std::function<bool(int ms)>& is_lost = {}) {
+/// The sound goes on for the `room` that the delay has, since what is held may wait for that long.
+Outcome play(Timing timing, int packet_ms, const Way& way, const std::function<bool(int ms)>& is_lost = {},
+             Duration room = {}) {
   constexpr int kQuietMs = 2000;
   constexpr int kFaultMs = 10'000;
   Microphone microphone{.format = kMono, .packet_samples = std::int64_t{48} * packet_ms};
   SoundGateway gateway(kMono, timing);
+  gateway.input.set_room(room);
   if (is_lost) gateway.input.change("v1/mix", {.format = kMono, .timing = timing, .second_leg = SecondLeg{}});
   std::multimap<ShowTime, std::pair<std::size_t, Buffer>> arrivals;
   ShowTime last;
-  for (int ms = -kQuietMs; ms < kFaultMs + 200; ms += packet_ms) {
+  for (int ms = -kQuietMs; ms < kFaultMs + 200 + room / 1ms; ms += packet_ms) {
     const Datagram datagram = microphone.next();
     last = std::max(last, datagram.sent + from_ms(ms < 0 ? 0 : way(ms)));
     if (is_lost && (ms < 0 || !is_lost(ms))) arrivals.insert({datagram.sent, {0, datagram.bytes}});
@@ -152,9 +155,32 @@ TEST(SoundRate, AQueueThatGrowsAtThePaceOfALowerRateCostsNoFrame) {
   EXPECT_EQ(outcome.missing, 0);
 }
 
-TEST(SoundRate, KnownBugALongQueueAtThePaceOfALowerRateCostsAFreeSoundNoFrame) {
-  const Outcome outcome = play(Timing::kArrival, 1, [](double ms) { return 2 * like_a_lower_rate(ms / 2); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+TEST(SoundRate, ALongQueueAtThePaceOfALowerRateCostsAFreeSoundNoFrame) {
+  const Outcome outcome = play(
+      Timing::kArrival, 1, [](double ms) { return 2 * like_a_lower_rate(ms / 2); }, {}, 500ms);
+  EXPECT_EQ(outcome.missing, 0);
+  EXPECT_THAT(outcome.rate_alarms, IsEmpty());
+}
+
+TEST(SoundRate, AQueueAtThatPaceWhichGrowsPastSixtyMillisecondsCostsNoFrame) {
+  for (const Timing timing : {Timing::kSt2110, Timing::kArrival}) {
+    const Outcome outcome =
+        play(timing, 1, [](double ms) { return ms < 5000 ? 5 * like_a_lower_rate(ms / 5) : 0; });
+    EXPECT_EQ(outcome.missing, 0);
+  }
+}
+
+TEST(SoundRate, APacketThatIsLostDuringADoubtCostsOnlyItsOwnFrame) {
+  SoundGateway gateway(kMono, Timing::kArrival);
+  Microphone microphone{.format = kMono};
+  gateway.listen(microphone, 3s);
+  for (int ms = 0; ms < 3000; ++ms) {
+    const Datagram datagram = microphone.next();
+    if (ms != 510)
+      gateway.receive(datagram.sent + from_ms(ms < 1360 ? 4 * like_a_lower_rate(ms / 4.0) : 0),
+                      datagram.bytes);
+  }
+  EXPECT_EQ(gateway.missing(), 1);
 }
 
 TEST(SoundRate, AQueueRaisesNoAlarmOverALockedSound) {
@@ -183,9 +209,11 @@ TEST(SoundRate, ABacklogThatComesAtTwiceThePaceCostsALockedSoundNoFrame) {
   EXPECT_EQ(outcome.missing, 0);
 }
 
-TEST(SoundRate, KnownBugABacklogThatComesAtTwiceThePaceCostsAFreeSoundNoFrame) {
+TEST(SoundRate, ABacklogThatComesAtTwiceThePaceCostsAFreeSoundNoFrame) {
   const Outcome outcome = play(Timing::kArrival, 1, like_twice_the_rate);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+  EXPECT_EQ(outcome.missing, 0);
+  EXPECT_LT(outcome.latest, 800ms);
+  EXPECT_THAT(outcome.rate_alarms, IsEmpty());
 }
 
 TEST(SoundRate, OneStepInTheWayIsNoChangeOfRate) {
