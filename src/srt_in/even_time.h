@@ -33,6 +33,7 @@ class EvenTime {
   // Of the latest unit's decoding.
   std::int64_t time() const { return decoded_; }
   std::int64_t stamp() const { return decoded_ - passages_.back().second.offset; }
+  Passage passage() const { return passages_.back().second; }
   Passage passage_at(std::int64_t time) const;
 
  private:

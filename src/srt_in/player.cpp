@@ -53,6 +53,12 @@ Player::Player(const Target& target, const rtp::Output::Send& send)
 }
 
 void Player::add_picture(MonoTime now, FrameNumber frame, Passage passage, Bytes picture) {
+  const bool is_earlier = run_.newest && run_.newest->passage.offset != passage.offset;
+  const FrameNumber gaps = is_earlier ? run_.gaps_before : run_.gaps;
+  frame += gaps;
+  passage.offset += rtp::ticks_of(time_of(gaps), rtp::kTicksPerSecond);
+  // A decoder keeps the last pictures before a gap until it is over.
+  if (gaps != run_.gaps && run_.origin && now > *run_.origin + time_of(frame)) return;
   run_.needed_origin = std::max(run_.needed_origin, now - time_of(frame));
   run_.pictures.push_back({frame, passage,
                            target_.picture.encoding == Encoding::kJpeg
@@ -68,11 +74,22 @@ void Player::add_sound(std::int64_t sample, Passage passage, Bytes samples) {
   run_.sound.add(sample - samples_of(passage), passage.lap, samples);
 }
 
-void Player::expect_sound(MonoTime now, Duration time, Duration lag) {
+/// Timestamps that leap ahead with no time passing have jumped, and that stays closed.
+void Player::open_gap(MonoTime now, Passage passage) {
+  const std::optional<Newest> before = std::exchange(run_.newest, Newest{now, passage});
+  if (!before || before->passage.offset == passage.offset) return;
+  run_.gaps_before = run_.gaps;
+  const Duration gap = rtp::span_of(before->passage.offset - passage.offset);
+  if (passage.lap == before->passage.lap && gap > 0s && now - before->came > gap / 2)
+    run_.gaps += target_.rate.frame_at(ShowTime(gap + target_.rate.period() / 2));
+}
+
+void Player::expect_sound(MonoTime now, Duration time, Passage passage, Duration lag) {
+  open_gap(now, passage);
   // A frame needs its last sample at its start, and a decoder may keep its last block until the next comes.
   constexpr Duration kLongestBlock = 32ms;
   run_.sound_lag = lag + target_.rate.period() + kLongestBlock;
-  const MonoTime needed = now + run_.sound_lag - time;
+  const MonoTime needed = now + run_.sound_lag - time - time_of(run_.gaps);
   run_.needed_origin = std::max(run_.needed_origin, needed);
   if (run_.origin && needed > *run_.origin) move_origin(now, needed + kMargin);
 }

@@ -31,7 +31,7 @@ class Player {
   void add_picture(MonoTime now, FrameNumber frame, Passage passage, Bytes picture);
   void add_sound(std::int64_t sample, Passage passage, Bytes samples);
   /// The picture of that even time has just come, still coded, and its sound is to come within `lag`.
-  void expect_sound(MonoTime now, Duration time, Duration lag);
+  void expect_sound(MonoTime now, Duration time, Passage passage, Duration lag);
   /// Returns when it is next due.
   MonoTime poll(MonoTime now);
 
@@ -43,11 +43,20 @@ class Player {
     Passage passage;
     Buffer bytes;
   };
-  /// Frames are counted in the picture's even time.
+  /// The last picture to have come, still coded.
+  struct Newest {
+    MonoTime came;
+    Passage passage;
+  };
+  /// Frames are counted in the picture's even time, with the gaps opened again that took real time. So the
+  /// sound keeps its pace through them.
   struct Run {
     SoundStore sound;
     std::deque<Decoded> pictures;
     Passage passage;  ///< Of the last that was played. The sound goes on by it if pictures stop.
+    std::optional<Newest> newest;
+    FrameNumber gaps = 0;         ///< The frames in those before the newest's passage.
+    FrameNumber gaps_before = 0;  ///< Likewise, for the passage before.
     Duration sound_lag{};
     std::optional<MonoTime> window_ends;
     MonoTime needed_origin = MonoTime::min();  ///< For all that has come in this window to be in time.
@@ -58,6 +67,7 @@ class Player {
     FrameNumber next_sound = 0;
   };
 
+  void open_gap(MonoTime now, Passage passage);
   void steer(MonoTime now);
   void move_origin(MonoTime now, MonoTime origin);
   void play_picture(MonoTime start);

@@ -104,7 +104,7 @@ void Reception::decode(const sidecar::SrtCall& call, const std::stop_token& stop
     sound.post(std::move(portions[kSoundTrack]));
     const std::int64_t time = splitter.time_of(kPictureTrack).time();
     if (const auto lag = splitter.sound_lag(); lag && time > time_before)
-      player_.expect_sound(now, rtp::span_of(time), *lag);
+      player_.expect_sound(now, rtp::span_of(time), splitter.time_of(kPictureTrack).passage(), *lag);
 
     if (const std::string failure = pictures.take_failure(); !failure.empty())
       throw std::runtime_error(failure);

@@ -97,7 +97,7 @@ class Decoding : public testing::Test {
       const std::int64_t before = picture_time.time();
       if (sent_.contains(ms)) splitter.read(sent_.at(ms));
       if (const auto lag = splitter.sound_lag(); lag && picture_time.time() > before)
-        player.expect_sound(now, rtp::span_of(picture_time.time()), *lag);
+        player.expect_sound(now, rtp::span_of(picture_time.time()), picture_time.passage(), *lag);
       for (; !pictures.empty() && pictures[0].first * 1800 < picture_time.time(); pictures.pop_front())
         player.add_picture(now, pictures[0].first, picture_time.passage_at(pictures[0].first * 1800),
                            pictures[0].second);

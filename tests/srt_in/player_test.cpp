@@ -13,13 +13,30 @@ class Playing : public testing::Test {
     for (const MonoTime end = now_ + span; now_ < end; now_ += 2ms) {
       captured_ += 0.1 * (1 + ppm * 1e-6);
       for (; !is_held_up && sent_ < captured_; ++sent_) {
-        player_.add_picture(now_, sent_, {}, marked(sent_, target_.picture.raw_bytes()));
         for (int frame = sent_ - 14; sent_ % 15 == 14 && frame <= sent_; ++frame)
-          player_.add_sound(960L * frame, {}, marked(frame, 1920));
-        player_.expect_sound(now_, sent_ * 20ms, 14 * 20ms);
+          player_.add_sound(960L * (frame + jumped_), {}, marked(frame, 1920));
+        lacks_picture_ ? static_cast<void>(++left_out_) : send_picture();
       }
       player_.poll(now_);
     }
+  }
+
+  void send_picture() {
+    const int frame = sent_ - left_out_;
+    const Passage passage{-1800L * (left_out_ + jumped_)};
+    player_.expect_sound(now_, frame * 20ms, passage, 14 * 20ms);
+    decoding_.emplace_back(frame, passage, sent_);
+    for (; decoding_.size() > decoder_keeps_; decoding_.pop_front()) {
+      const auto& [even, its_passage, mark] = decoding_.front();
+      player_.add_picture(now_, even, its_passage, marked(mark, target_.picture.raw_bytes()));
+    }
+  }
+
+  /// How often the sound of a frame did not follow that of the one before.
+  int sound_breaks() const {
+    return static_cast<int>(std::count_if(std::next(sounds_.begin()), sounds_.end(), [&](const auto& sound) {
+      return !sounds_.contains(sound.first - 1) || sounds_.at(sound.first - 1) != sound.second - 1;
+    }));
   }
 
   /// How often a picture did not follow the one before, from that one on. Each must have its own sound.
@@ -35,6 +52,9 @@ class Playing : public testing::Test {
   int frames_behind() const { return sent_ - pictures_.back().second; }
 
   std::vector<std::pair<int, int>> pictures_;  ///< Each one's number by its timestamp, and its mark.
+  bool lacks_picture_ = false;
+  int jumped_ = 0;  ///< Frames by which both tracks' timestamps have leapt ahead.
+  std::size_t decoder_keeps_ = 0;
 
  private:
   static Buffer marked(int mark, std::size_t size) {
@@ -61,6 +81,8 @@ class Playing : public testing::Test {
   MonoTime now_{2h};
   double captured_ = 250;  ///< ffmpeg begins with what it has read to learn the stream.
   int sent_ = 0;
+  int left_out_ = 0;
+  std::deque<std::tuple<int, Passage, int>> decoding_;
 };
 
 TEST_F(Playing, ItFollowsAClockThatDriftsWithNoBreak) {
@@ -82,6 +104,29 @@ TEST_F(Playing, AfterAStallItComesBackToItsUsualDelayInStep) {
   const std::size_t mended = pictures_.size();
   run(5s);
   EXPECT_EQ(breaks(mended), 0);
+}
+
+TEST_F(Playing, TheSoundGoesOnUnbrokenThroughEachGapInThePicture) {
+  decoder_keeps_ = 2;
+  run(5s);
+  for (const Duration gap : {260ms, 1000ms, 8000ms}) {
+    const int usual = frames_behind();
+    lacks_picture_ = true;
+    run(gap);
+    lacks_picture_ = false;
+    run(3s);
+    EXPECT_NEAR(frames_behind(), usual, 1);
+  }
+  EXPECT_EQ(sound_breaks(), 0);
+  EXPECT_EQ(breaks(0), 3);
+}
+
+TEST_F(Playing, TimestampsThatLeapAheadWithNoTimePassingCostNoPicture) {
+  run(5s);
+  jumped_ = 50;
+  run(5s);
+  EXPECT_EQ(pictures_.back().first - pictures_.front().first + 1, std::ssize(pictures_));
+  EXPECT_EQ(pictures_.back().second - pictures_.front().second + 1, std::ssize(pictures_));
 }
 
 }  // namespace
