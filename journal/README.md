@@ -113,6 +113,7 @@ The last column names what a later entry has replaced.
 | [rtp-senders](rtp-senders.md) | Who holds a camera, and how an alarm finds the cause. | |
 | [sender-proved-gone](sender-proved-gone.md) | Why an input never gives up its sender on a time-out. | |
 | [send-only-to-your-own](send-only-to-your-own.md) | Why NMOS refuses a new address beside a silent receiver, and a group waits for its route. | |
+| [twins-wait](twins-wait.md) | Why a takeover by arrival waits 2 s for pictures, and not for cues. | |
 | [sound-in-doubt](sound-in-doubt.md) | Holding sound that may have another rate, and when to raise the alarm. | |
 | [interlace](interlace.md) | Why two fields cross as one picture, and how they are paired. | |
 | [rtp-pacing](rtp-pacing.md) | Keeping to ST 2110-21 when threads wake late, and what is too late to send. | |

@@ -103,7 +103,8 @@ void DataFeed::place(Stamp& stamp) {
   if (!placement.placed()) return drop_unplaced(placement.fate);
   if (placement.slipped) owner_.count_slip();
   stamp.placement = placement;
-  if (!gather(placement, std::move(packets))) drop("number_used");
+  if (!gather(placement, std::move(packets))) return drop("number_used");
+  if (placement.periods_early > 0) owner_.count_late();
 }
 
 /// False if their frame has left, or has them already.

@@ -43,6 +43,8 @@ class Feed {
     virtual Pairing& pairing() = 0;
     virtual void air(const Picture& picture) = 0;
     virtual void count_slip() = 0;
+    /// Data of one timestamp is to air in a later frame than its own.
+    virtual void count_late() = 0;
     /// As Intake::begin_slices, for a frame whose first packet is in hand.
     virtual SliceSink begin_slices(const Sender& sender, std::uint32_t timestamp) = 0;
     virtual void drop(const Sender& sender, std::string_view cause, int frames) = 0;

@@ -497,6 +497,7 @@ void Input::report(MonoTime now, Status& status) const {
   add("rtp_in_bytes_total", counters_.bytes);
   add("rtp_in_frames_total", counters_.frames);
   add("rtp_in_slips_total", counters_.slips);
+  if (use_ == Use::kData) add("rtp_in_late_data_total", counters_.late);
   add("rtp_in_stranger_datagrams_total", counters_.strangers);
   add("rtp_in_latency_seconds", to_seconds(latency_));
   for (const auto& [cause, count] : counters_.dropped_packets)

@@ -71,6 +71,7 @@ class Input final : Feed::Owner {
     std::uint64_t bytes = 0;
     std::uint64_t frames = 0;
     std::uint64_t slips = 0;
+    std::uint64_t late = 0;
     std::uint64_t strangers = 0;
     std::map<std::string_view, std::uint64_t> dropped_packets{
         {"not_rtp", 0}, {"other_sender", 0}, {"spare", 0}};
@@ -90,6 +91,7 @@ class Input final : Feed::Owner {
   Pairing& pairing() override { return *pairing_; }
   void air(const Picture& picture) override;
   void count_slip() override { ++counters_.slips; }
+  void count_late() override { ++counters_.late; }
   SliceSink begin_slices(const Sender& sender, std::uint32_t timestamp) override;
   void drop(const Sender& sender, std::string_view cause, int frames) override;
 

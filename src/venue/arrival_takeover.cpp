@@ -38,8 +38,10 @@ void ArrivalTakeover::leave_to_twin(ShowTime now) {
   twins_last_frame_.reset();
 }
 
+bool ArrivalTakeover::is_beyond_doubt(ShowTime now) const { return now > left_at_ + kMaxDelay; }
+
 bool ArrivalTakeover::twin_may_have_sent(const Sighting& picture, const TableReach& twins, Rate rate) {
-  if (!twins.timestamp || picture.arrival > left_at_ + kMaxDelay) return false;
+  if (!twins.timestamp || is_beyond_doubt(picture.arrival)) return false;
   twins_last_frame_ = twins_last_frame_.value_or(picture.frame);
   const auto reported = std::ranges::find(heard_, std::pair(*twins.timestamp, twins.sequence));
   behind_twin_ = kMaxDelay;

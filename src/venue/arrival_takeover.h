@@ -36,7 +36,8 @@ class ArrivalLease {
 };
 
 /// A gateway that hears a camera later than its twin did goes on getting pictures that the twin has sent. It
-/// finds how far behind it is by counting pictures from the last that the twin reported.
+/// reckons how far behind it is by counting pictures from the last that the twin reported. That serves for
+/// cues, which are lost if they wait. A picture waits until there is no doubt, and outputs repeat.
 class ArrivalTakeover {
  public:
   void note_heard(const Sighting& picture) { heard_.push_front({picture.timestamp, picture.sequence}); }
@@ -44,6 +45,8 @@ class ArrivalTakeover {
   void leave_to_twin(ShowTime now);
   /// For the latest picture, once this gateway is.
   bool twin_may_have_sent(const Sighting& picture, const TableReach& twins, Rate rate);
+  /// Whether all that comes now is too new for the twin to have sent, however its way may have changed.
+  bool is_beyond_doubt(ShowTime now) const;
   /// As of the last takeover.
   Duration behind_twin() const { return behind_twin_; }
 

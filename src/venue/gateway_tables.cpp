@@ -233,7 +233,9 @@ Placement GatewayTables::place_by_arrival(Stream& stream, const Sighting& sighti
   numbered.push_front({sighting.timestamp, frame, is_picture && !is_taken});
   if (frame < segment.first || is_taken) return {Fate::kSpare, frame};
   stream.agreed.note_used(sighting, frame);
-  return {.fate = Fate::kPlaced, .frame = frame, .is_by_arrival = true};
+  // A picture that is held back has its number all the same, for its cues to go by.
+  const bool is_held_back = stream.essence == Essence::kPicture && !stream.takeover.is_beyond_doubt(now);
+  return {.fate = is_held_back ? Fate::kTwins : Fate::kPlaced, .frame = frame, .is_by_arrival = true};
 }
 
 bool GatewayTables::is_own(const TableSegment& by_arrival) const {

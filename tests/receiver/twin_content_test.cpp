@@ -256,10 +256,7 @@ TEST(TwinContent, OfTwoSlatesThatDifferNeitherIsSent) {
   EXPECT_EQ(after_a_restart(pair, {7, 8}).gaps, 50);
 }
 
-/// Each replica hears one twin gateway, and each twin receiver one replica. Each frame has 40 bytes at
-/// the first gateway, and that many at the second.
-Pair::Merged with_two_versions_of_data(std::size_t seconds_bytes) {
-  Pair pair(R"(
+constexpr const char* kShowWithData = R"(
     name = "twins"
     video = { mbps = 1 }
     network = { delay_ms = 20, protection = "duplicate" }
@@ -279,7 +276,12 @@ Pair::Merged with_two_versions_of_data(std::size_t seconds_bytes) {
     name = "out1"
     format = "jpeg 640x360"
     replicas = ["london/r1", "london/r2"]
-    data.rtp = { to = "239.2.1.1:5004", twin = { to = "239.2.1.2:5004" } })");
+    data.rtp = { to = "239.2.1.1:5004", twin = { to = "239.2.1.2:5004" } })";
+
+/// Each replica hears one twin gateway, and each twin receiver one replica. Each frame has 40 bytes at
+/// the first gateway, and that many at the second.
+Pair::Merged with_two_versions_of_data(std::size_t seconds_bytes) {
+  Pair pair(kShowWithData);
   // Media passes only between machines whose addresses end alike, and between the receivers.
   pair.world.tap = [](const Machine& sender, const Address& from, const Batch& batch) {
     const bool is_note =
@@ -303,6 +305,23 @@ Pair::Merged with_two_versions_of_data(std::size_t seconds_bytes) {
 
 TEST(TwinContent, PartialDataIsNotPlayedBesideTheWhole) {
   EXPECT_EQ(with_two_versions_of_data(24 + 1).fresh, 100);
+}
+
+/// So a gateway that called more frames partial would lose more cues.
+TEST(TwinContent, WithOneTwinAndOneReplicaDownALoneCueAirsOnlyIfItIsCalledWhole) {
+  for (const std::size_t bytes : {24, 24 + 1}) {
+    Pair pair(kShowWithData);
+    pair.machine(kTwins[1]).kill();
+    pair.machine("london/r2").kill();
+    pair.world.run_for(1s);
+    const Id data = pair.show->cameras.at(id_of("v1/cam1")).data.value().flow;
+    const FrameNumber frame = pair.show->rate.frame_at(pair.world.now()) + 10;
+    pair.world.at(pair.show->rate.capture(frame), [&] {
+      for (const char* gateway : {"v1/g1", "v1/g2"})
+        dynamic_cast<Venue&>(*pair.machine(gateway).node()).deliver(data, frame, Buffer(bytes, 1));
+    });
+    EXPECT_EQ(pair.watch(Essence::kData, 2s).fresh, is_partial_data(bytes) ? 0 : 1);
+  }
 }
 
 TEST(TwinContent, OfTwoVersionsThatEachPassForTheOnlyOneNeitherIsSent) {

@@ -68,6 +68,11 @@ class FreeVenue {
   }
   void pause(Duration span) { next_shot_ += span; }
   void jump(Duration span) { stamp_ += to_seconds(span) * kTicksPerSecond; }
+  double late_data(int index) const {
+    Status status;
+    gateways_.at(index)->inputs[kData]->report({}, status);
+    return std::ranges::find(status.metrics, "rtp_in_late_data_total", &Metric::name)->value;
+  }
   double share() { return std::uniform_real_distribution()(dice); }
   Duration within(Duration least, Duration most) { return least + scaled(most - least, share()); }
 

@@ -1,6 +1,5 @@
 // What a camera's table keeps together, at twin gateways and at a lone one.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "media/grain.h"
 #include "rtp/free_venue.h"
@@ -92,6 +91,20 @@ TEST(Table, OfTwinsTwoVersionsOfDataOnlyOneIsCalledWhole) {
   EXPECT_GT(with_two, 100);
 }
 
+/// Any other needs proof at twin receivers, which two faults can withhold.
+TEST(Table, TwinsCallALoneCueWhole) {
+  FreeVenue venue({}, 2, 3);
+  venue.cue_every = 50;
+  venue.run_for(2500ms);
+  venue.data.clear();
+  venue.run_for(10s);
+  ASSERT_THAT(venue.data, SizeIs(10));
+  for (const auto& [frame, versions] : venue.data) {
+    ASSERT_THAT(versions, SizeIs(1));
+    EXPECT_FALSE(is_partial_data(versions.begin()->size()));
+  }
+}
+
 /// A PC's clock ticks 64 times a second.
 TEST(Table, KeepsDataWithItsPictureUnderCoarseTimestamps) {
   for (unsigned seed = 0; seed < 10; ++seed) {
@@ -131,7 +144,7 @@ TEST(Table, OneWildTimestampCostsTwinsAtMostOneMorePicture) {
 
 /// The timestamps gain half a period with each picture, and the second twin hears a period later.
 TEST(Table, AirsNothingTwiceIfATwinThatNumbersByArrivalIsCutOff) {
-  for (Duration lasting = 100ms; lasting < 1800ms; lasting += 70ms) {
+  for (Duration lasting = 100ms; lasting < 2800ms; lasting += 70ms) {
     SCOPED_TRACE(to_ms(lasting));
     FreeVenue venue({}, 2, 1);
     const auto run_for = [&](Duration span) {
@@ -144,7 +157,10 @@ TEST(Table, AirsNothingTwiceIfATwinThatNumbersByArrivalIsCutOff) {
     run_for(5s);
     venue.ways[0].is_cut_off = true;
     run_for(lasting);
-    EXPECT_TRUE(lasting < 550ms || venue.frames[FreeVenue::kFill].contains(std::ssize(venue.shots) - 3));
+    EXPECT_TRUE(lasting < 2550ms || venue.frames[FreeVenue::kFill].contains(std::ssize(venue.shots) - 3));
+    EXPECT_TRUE(lasting < 1750ms ||
+                venue.frames[FreeVenue::kData].contains(2 * (std::ssize(venue.shots) - 4)))
+        << "cues do not wait for the pictures";
     venue.ways[0].is_cut_off = false;
     run_for(3s);
     EXPECT_TRUE(venue.frames[FreeVenue::kData].contains(2 * (std::ssize(venue.shots) - 10)));
@@ -190,7 +206,7 @@ TEST_F(TableTakeover, AirsNothingTwiceIfOldNewsReachesTheTwinThatWasCutOff) {
 }
 
 /// Both twins hear the camera through a long queue, and the lead's drains just before it is cut off.
-TEST(Table, KnownBugNothingAirsTwiceIfTheWayToATwinShortensAsItIsCutOff) {
+TEST(Table, NothingAirsTwiceIfTheWayToATwinShortensAsItIsCutOff) {
   const auto aired_twice = [](Duration drains_each_step) {
     std::ptrdiff_t twice = 0;
     for (Duration before_the_cut = 730ms; before_the_cut <= 880ms; before_the_cut += 30ms) {
@@ -208,13 +224,29 @@ TEST(Table, KnownBugNothingAirsTwiceIfTheWayToATwinShortensAsItIsCutOff) {
       run_for(before_the_cut, drains_each_step);
       venue.ways[0].is_cut_off = true;
       run_for(3s);
-      twice +=
-          std::ranges::count_if(venue.frames[kFill], [](const auto& each) { return each.second.size() > 1; });
+      for (const auto& sent : venue.frames)
+        twice += std::ranges::count_if(sent, [](const auto& each) { return each.second.size() > 1; });
     }
     return twice;
   };
   ASSERT_EQ(aired_twice(0ms), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(aired_twice(9ms), 0), "aired_twice");
+  EXPECT_EQ(aired_twice(9ms), 0);
+}
+
+TEST(Table, CountsEachCueThatAJumpMakesLate) {
+  FreeVenue venue({}, 2, 6);
+  venue.run_for(3s);
+  ASSERT_EQ(venue.late_data(0), 0);
+  venue.jump(60s);
+  venue.news_delay = 150ms;
+  venue.run_for(3s);
+  const auto& cues = venue.frames[kData];
+  const auto shares_next_ones_frame = [&](const auto& cue) {
+    return cues.contains(cue.first + 2) && cues.at(cue.first + 2) == cue.second;
+  };
+  const auto late = std::count_if(cues.lower_bound(200), cues.end(), shares_next_ones_frame);
+  ASSERT_GT(late, 0);
+  EXPECT_EQ(venue.late_data(0), late);
 }
 
 TEST(Table, AirsNothingTwiceBehindABacklog) {
