@@ -413,6 +413,7 @@ The last column names what a later entry has replaced.
 | [older-preview-undid-only-own](bug-older-preview-undid-only-own.md) | An older preview undid its sender's newer one. |
 | [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
+| [a-paused-timekeeper-moves-the-show](bug-a-paused-timekeeper-moves-the-show.md) | A pause of one timekeeper's crystal moved the whole show, and a lock on slow paths claimed too much. |
 | [one-destination-off](bug-one-destination-off.md) | An output read as on air with one of its destinations off. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-number-in-two-productions](bug-one-number-in-two-productions.md) | Two commands under one number are both obeyed, in two productions. |

@@ -1,5 +1,7 @@
 #include "clock/clock.h"
 
+#include "clock/jump_vote.h"
+
 namespace framelock {
 namespace {
 
@@ -33,6 +35,9 @@ constexpr double kMaxSkew = 5000e-6;
 /// How fast the error is taken to grow with no reference, as in NTP (RFC 5905, PHI).
 constexpr double kCoastingDrift = 15e-6;
 constexpr Duration kWrongFor = 1s;
+/// A timekeeper whose time has jumped is given this long to find that out, before it is heeded again.
+constexpr Duration kJumpJudgedWithin = 4s;
+constexpr double kCatchUpSeconds = 0.5;
 
 /// The largest error with which a node goes on air. A queue or a burst of jitter is waited out, but not for
 /// ever.
@@ -73,7 +78,8 @@ void Clock::set_show(ShowPtr show) {
   std::erase_if(sources_, [&](const auto& source) { return !show_->nodes.contains(source.first); });
 }
 
-/// A node with a timekeeper in its own hub keeps the others in reserve, and never hurries with them.
+/// A node with a timekeeper in its own hub keeps the others in reserve, and hurries with them only if one may
+/// have jumped.
 std::map<Id, Duration> Clock::probing(MonoTime now) const {
   const auto heard = [&](Id id) {
     return sources_.contains(id) && now - sources_.at(id).heard < kSourceLife;
@@ -83,8 +89,9 @@ std::map<Id, Duration> Clock::probing(MonoTime now) const {
   std::map<Id, Duration> paces;
   for (const Id id : is_settled() ? other_timekeepers_ : first_sources_) {
     Duration& pace = paces[id] = kSettledProbing;
-    if (!(served ? next_api(id) : heard(id))) continue;
+    if (!heard(id)) continue;
     const PeerClock& clock = sources_.at(id).clock;
+    if (served && !next_api(id) && !clock.is_in_question()) continue;
     const bool sure = timebase_.locked && clock.error(now) < kSureWithin;
     pace =
         std::clamp(sure ? (clock.settled_for(now) - kQuickFor) / 20 : 0s, kQuickestProbing, kSettledProbing);
@@ -113,7 +120,7 @@ void Clock::hear(const NodeConfig& peer, Session session, Path path, const Excha
   }
   if (is_settled() && !peer.timekeeper) return;
   Source* source = lookup(sources_, peer.id);
-  if (source == nullptr || source->session != session || source->clock.contradicted_by(exchange)) {
+  if (source == nullptr || source->session != session) {
     Source fresh{session, PeerClock(exchange, stated_round_trips(*show_, self(), peer)), report,
                  exchange.peer_sent};
     if (is_settled() && source != nullptr) {
@@ -159,18 +166,22 @@ bool Clock::presume_recalled_time(MonoTime now) {
 
 /// A node that has waited out its patience is about to take slow paths for symmetric. But if a queue on one
 /// way would explain its presumed time exactly, that is no accident.
-void Clock::blame_queues(MonoTime now) {
+bool Clock::blame_queues(MonoTime now) {
   const auto is_heeded = [&](const auto& source) {
     return source.second.report.on_air && opinion(now, source.first, *source.second.report.on_air);
   };
-  if (std::ranges::none_of(sources_, is_heeded)) return;
+  if (std::ranges::none_of(sources_, is_heeded)) return false;
+  bool is_blamed = false;
   for (auto& [id, source] : sources_) {
     const std::optional<OnAir>& said = source.report.on_air;
     if (!said || !source.clock.ready()) continue;
     const double offset = offset_of(now, source, said->time, said->skew);
-    if (std::abs(offset) > kFitToLock && std::abs(std::abs(offset) - source.clock.leeway()) <= kFitToLock)
+    if (std::abs(offset) > kFitToLock && std::abs(std::abs(offset) - source.clock.leeway()) <= kFitToLock) {
       source.clock.blame_queue(-offset);
+      is_blamed = true;
+    }
   }
+  return is_blamed;
 }
 
 /// Empty unless the peer's clock is known well enough to be heeded.
@@ -180,7 +191,7 @@ std::optional<Opinion> Clock::opinion(MonoTime now, Id peer, const OnAir& said) 
   // On air, coasting is better than following a source that is known far less well than the node's own time.
   const double most_error = timebase_.locked ? kFitToLock + 2 * to_seconds(timebase_.error)
                                              : fit_to_lock(now - std::max(*changed_at_, source.heard_since));
-  if (!clock.ready() || clock.error(now) > most_error) return std::nullopt;
+  if (!clock.ready() || clock.is_in_question() || clock.error(now) > most_error) return std::nullopt;
 
   const double offset = offset_of(now, source, said.time, said.skew);
   // A queue on one way looks like an offset. So while the paths are slower than usual, an offset counts only
@@ -220,10 +231,38 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
       if (const auto heeded = opinion(now, id, {.time = source.report.host}))
         found.neighbours.push_back(*heeded);
     }
-    if (const auto& on_air = source.report.on_air)
-      add(*on_air, timekeeper ? found.timekeepers : found.others, found.time_to_come);
+    const std::optional<OnAir>& on_air = source.report.on_air;
+    if (!on_air) continue;
+    if (timekeeper && is_settled()) {
+      // One that is not heeded counts as a vote to leave the time as it is.
+      Opinion& jump = found.jumps.emplace_back(Opinion{.weight = 1});
+      const auto heeded = opinion(now, id, *on_air);
+      if (heeded && now < std::max(source.clock.jumped_at(), made_up_at_) + kJumpJudgedWithin)
+        jump = {.offset = heeded->offset - source.usual_offset, .weight = heeded->weight};
+      if (std::abs(jump.offset) > kLeastJump) continue;
+    }
+    add(*on_air, timekeeper ? found.timekeepers : found.others, found.time_to_come);
+    if (source.clock.ready())
+      found.least_leeway =
+          std::min(source.clock.lasting_leeway(), found.least_leeway.value_or(source.clock.lasting_leeway()));
   }
   return found;
+}
+
+/// Lopsided paths give sources offsets of their own, so only a change of one is a jump.
+void Clock::note_offsets(MonoTime now) {
+  for (auto& [id, source] : sources_) {
+    if (!source.report.on_air || now < std::max(source.clock.jumped_at(), made_up_at_) + kJumpJudgedWithin)
+      continue;
+    if (const auto heeded = opinion(now, id, *source.report.on_air)) source.usual_offset = heeded->offset;
+  }
+}
+
+/// Its own crystal has stood still, or leapt. What is too much to slew out needs a new lock.
+void Clock::make_up(MonoTime now, double missed) {
+  timebase_.show_origin += from_seconds(missed);
+  made_up_at_ = now;
+  if (std::chrono::abs(timebase_.show(now) - aired_.show(now)) > kGrossError) let_go(now);
 }
 
 /// Empty unless most of the timekeepers' hosts are heard, and agree with each other.
@@ -321,16 +360,43 @@ std::optional<Clock::Target> Clock::heed_own_host(MonoTime now, const Survey& su
 }
 
 void Clock::update(MonoTime now, ShowTime host) {
+  set_time(now, host);
+  air_time(now);
+  state_.host_offset = host - aired_.show(now);
+}
+
+void Clock::air_time(MonoTime now) {
+  const Timebase before = std::exchange(aired_, timebase_);
+  if (!aired_.locked || aired_.lock != before.lock) return;
+  const Duration behind = timebase_.show(now) - before.show(now);
+  if (behind == 0ns) return;
+  aired_.show_origin -= behind;
+  aired_.skew = std::clamp(aired_.skew + to_seconds(behind) / kCatchUpSeconds, steady_skew_ - kMaxSlew,
+                           steady_skew_ + kMaxSlew);
+  aired_.error += std::chrono::abs(behind);
+  state_.correction += behind;
+}
+
+void Clock::set_time(MonoTime now, ShowTime host) {
   if (!changed_at_) changed_at_ = now;
   host_rate_.note(now, host);
   bool is_recalled = false;
   if (!timebase_.locked) {
     timebase_ = {.lock = timebase_.lock, .mono_origin = now, .show_origin = host};
     is_recalled = presume_recalled_time(now);
-    blame_queues(now);
+    is_queue_blamed_ |= blame_queues(now);
   }
 
-  const Survey found = survey(now, host);
+  state_.correction = {};
+  Survey found = survey(now, host);
+  const std::size_t timekeepers = other_timekeepers_.size() + (self().timekeeper ? 1 : 0);
+  if (const double missed = time_missed(found.jumps, self().timekeeper, found.hosts, timekeepers);
+      missed != 0) {
+    make_up(now, missed);
+    if (!timebase_.locked) return;
+    found = survey(now, host);
+  }
+  if (timebase_.locked) note_offsets(now);
   if (timebase_.locked && !confirmed_) {
     const std::optional<bool> is_right = do_most_hosts_agree(found, {});
     const std::optional<Opinion> better = better_guess(found);
@@ -346,16 +412,22 @@ void Clock::update(MonoTime now, ShowTime host) {
     state_.followed_at = now;
     state_.bound = from_seconds(target->time.bound);
     steady_skew_ = std::clamp(target->time.skew, -kMaxSkew, kMaxSkew);
-    if (!timebase_.locked)
+    const Duration leeway = from_seconds(found.least_leeway.value_or(to_seconds(state_.doubt)));
+    if (!timebase_.locked) {
       confirmed_ = target->time.confirmed || do_most_hosts_agree(found, target->time) == true;
+      // Slow paths leave no doubt if they bear out the presumed time when they are taken to be symmetric.
+      const bool is_borne_out =
+          std::abs(target->time.offset) <= kFitToLock && (is_recalled || !is_queue_blamed_);
+      state_.doubt = is_borne_out || target->reference != Reference::kTimekeepers ? 0s : leeway;
+    }
+    state_.doubt = to_seconds(leeway) > kFitToLock ? std::min(state_.doubt, leeway) : 0s;
     timebase_.locked ? steer(now, *target) : lock(now, *target);
-    is_proven_ |=
-        timebase_.locked && std::abs(target->time.offset) <= kFitToLock && (is_recalled || !found.slow_paths);
+    is_proven_ |= timebase_.locked && state_.doubt == 0s && std::abs(target->time.offset) <= kFitToLock &&
+                  (is_recalled || !found.slow_paths);
   } else if (timebase_.locked) {
     timebase_.error += from_seconds(to_seconds(now - timebase_.mono_origin) * kCoastingDrift);
     bend(now, steady_skew_);
   }
-  state_.host_offset = host - timebase_.show(now);
 }
 
 void Clock::lock(MonoTime now, const Target& target) {
@@ -370,7 +442,8 @@ void Clock::lock(MonoTime now, const Target& target) {
 }
 
 void Clock::let_go(MonoTime now) {
-  timebase_.locked = is_proven_ = false;
+  timebase_.locked = is_proven_ = is_queue_blamed_ = false;
+  state_.doubt = {};
   recalled_.reset();
   changed_at_ = now;
 }

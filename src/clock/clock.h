@@ -26,7 +26,8 @@ struct ClockState {
   std::optional<Duration> host_error;  ///< How far the host clock is ahead of what the probes say.
   Duration correction{};               ///< What is still to be slewed out.
   Duration bound{};                    ///< On the error, however lopsided the paths are.
-  std::size_t sources = 0;             ///< Timekeepers on air that it hears.
+  Duration doubt{};         ///< What a queue may have hidden as it locked, and nothing has ruled out since.
+  std::size_t sources = 0;  ///< Timekeepers on air that it hears.
   bool slow_paths = false;  ///< Some source's paths are all slower than usual, and may hide an offset.
 };
 
@@ -59,7 +60,7 @@ class Clock {
   void confirm() { confirmed_ = true; }
   bool is_confirmed() const { return confirmed_; }
 
-  const Timebase& timebase() const { return timebase_; }
+  const Timebase& timebase() const { return aired_; }
   const ClockState& state() const { return state_; }
 
  private:
@@ -71,17 +72,20 @@ class Clock {
     MonoTime heard = MonoTime::min();
     MonoTime heard_since;  ///< With no silence as long as a source's life.
     HostRate host_rate;
+    double usual_offset = 0;  ///< Of its show time, before any jump that is still to be judged.
   };
   struct Survey {
     std::vector<Opinion> timekeepers;  ///< Those on air.
     std::vector<Opinion> others;       ///< Other nodes on air, heeded only by a timekeeper that is starting.
     std::vector<Opinion> hosts;        ///< The timekeepers' host clocks, this node's included.
     std::vector<Opinion> neighbours;   ///< The host clocks of its hub's other routers, until it is confirmed.
+    std::vector<Opinion> jumps;        ///< As for `time_missed`.
     Opinion own_host;
     bool time_to_come = false;   ///< A node on air has been heard, but not yet measured well.
     bool hosts_to_come = false;  ///< The same, of any timekeeper.
     bool hears_another_hub = false;
     bool slow_paths = false;
+    std::optional<double> least_leeway;  ///< The lasting one, of any node on air that is heeded.
   };
   struct Target {
     Opinion time;
@@ -93,9 +97,13 @@ class Clock {
   bool is_settled() const { return timebase_.locked && confirmed_; }
   double offset_of(MonoTime now, const Source& source, ShowTime said, double skew) const;
   bool presume_recalled_time(MonoTime now);
-  void blame_queues(MonoTime now);
+  bool blame_queues(MonoTime now);
   std::optional<Opinion> opinion(MonoTime now, Id peer, const OnAir& said) const;
   Survey survey(MonoTime now, ShowTime host) const;
+  void make_up(MonoTime now, double missed);
+  void note_offsets(MonoTime now);
+  void set_time(MonoTime now, ShowTime host);
+  void air_time(MonoTime now);
   std::optional<bool> do_most_hosts_agree(const Survey& survey, const Opinion& time) const;
   std::optional<Opinion> better_guess(const Survey& survey) const;
   bool waits_to_be_heard(MonoTime now, const Survey& survey, const Opinion& guess) const;
@@ -113,9 +121,13 @@ class Clock {
   std::vector<Id> first_sources_;  ///< Those, and whoever else may give it its first time.
   std::map<Id, Source> sources_;
 
-  Timebase timebase_;
+  Timebase
+      timebase_;  ///< The best that it knows, which it tells others. It jumps by what its crystal has missed.
+  Timebase aired_;  ///< The same, but it slews instead.
+  MonoTime made_up_at_ = MonoTime::min();
   std::optional<Timebase> recalled_;
   bool is_proven_ = false;
+  bool is_queue_blamed_ = false;  ///< For why the probes did not bear out its presumed time.
   ClockState state_;
   HostRate host_rate_;
   double steady_skew_ = 0;

@@ -13,6 +13,8 @@ class DriftFilter {
 
   /// Returns whether the measurement was a surprise, even if its variance were `worst_variance`.
   bool measure(double time, double offset, double variance, double worst_variance = 0);
+  /// The offset may have jumped by about this much, which says nothing of the drift.
+  void expect_jump(double size) { offset_variance_ += squared(4 * size); }
 
  private:
   /// Two crystals that are each 200 ppm out are within one and a half of this.

@@ -2,7 +2,9 @@
 
 #include <array>
 #include <cmath>
+#include <utility>
 
+#include "clock/jump_vote.h"
 #include "clock/statistics.h"
 
 namespace framelock {
@@ -32,14 +34,26 @@ void PathReader::carry_on(const PathReader& earlier) {
   usual_ = earlier.usual_;
   usual_variance_ = earlier.usual_variance_;
   quickest_ = earlier.quickest_;
+  quickest_ever_ = earlier.quickest_ever_;
 }
 
 void PathReader::blame_queue(double offset) {
   story_ = offset < 0 ? Story::kOutSlowed : Story::kBackSlowed;
   if (usual_) *usual_ -= 2 * std::abs(offset);
   bracket_.middle -= offset;
+  begin_again();
+}
+
+void PathReader::begin_again() {
   out_.delays.clear();
   back_.delays.clear();
+  least_out_ = least_back_ = kImpossibleDelay;
+}
+
+void PathReader::follow(double offset) {
+  if (!std::exchange(has_new_least_, false)) return;
+  least_out_ -= offset;
+  least_back_ += offset;
 }
 
 void PathReader::add(const Exchange& exchange, double out, double back) {
@@ -84,7 +98,10 @@ std::optional<PathReading> PathReader::read(double now, double prediction_error)
 void PathReader::set_bracket(double now, double out, double back) {
   round_trip_ = std::max(out + back, 0.0);
   if (*round_trip_ < quickest_ || now - calm_at_ > kLongestCoast) quickest_ = *round_trip_;
-  bracket_ = {.middle = (out - back) / 2, .excess = *round_trip_ - quickest_};
+  quickest_ever_ = std::min(quickest_ever_, quickest_);
+  bracket_ = {.middle = (out - back) / 2,
+              .excess = *round_trip_ - quickest_,
+              .lasting_excess = *round_trip_ - quickest_ever_};
   if (bracket_.excess < kCalmExcess) calm_at_ = now;
 }
 
@@ -95,6 +112,8 @@ std::optional<PathReading> PathReader::explain(double now, const Floor& out, con
   set_bracket(now, out_.delays.front(), back_.delays.front());
   const double round_trip = out.delay + back.delay;
   const double variance = squared(out.noise) + squared(back.noise);
+  const bool is_quicker =
+      usual_ && round_trip < *usual_ - kLeastJump - 2 * std::sqrt(variance + usual_variance_);
   if (!usual_ || now - explained_at_ > kLongestCoast ||
       round_trip < *usual_ - 4 * std::sqrt(variance + usual_variance_)) {
     usual_ = round_trip;
@@ -125,13 +144,18 @@ std::optional<PathReading> PathReader::explain(double now, const Floor& out, con
   const Telling best = std::ranges::min(tellings, {}, &Telling::cost);
   if (best.cost > kCostOfCoasting) return std::nullopt;
   story_ = best.story;
-  if (story_ == Story::kAsUsual) learn(round_trip, variance);
+  if (story_ == Story::kAsUsual) {
+    learn(round_trip, variance);
+    least_out_ = out.delay - out.noise - kLeastJump;
+    least_back_ = back.delay - back.noise - kLeastJump;
+    has_new_least_ = true;
+  }
   const double noise = std::sqrt(best.variance);
   explained_at_ = now;
   // Ways that jitter differently are loaded differently, and the load may hide the floor of one.
   const double doubt = squared(noise) + squared(*round_trip_ * kUsualLopsidedness) +
                        squared(bracket_.excess / 4) + squared((out.spread - back.spread) / 4);
-  return PathReading{best.offset, noise, 1 / doubt};
+  return PathReading{best.offset, noise, 1 / doubt, is_quicker};
 }
 
 }  // namespace framelock

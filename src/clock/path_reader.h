@@ -14,6 +14,8 @@ struct PathReading {
   double offset = 0;  ///< How far the peer's clock is ahead of what was predicted.
   double noise = 0;   ///< The standard deviation that jitter gives it.
   double weight = 0;  ///< The inverse of its variance, counting what a lopsided path might hide.
+  bool is_quicker =
+      false;  ///< The round trip is shorter than it was, so a queue has gone or the route is new.
 };
 
 /// Where the peer's clock must lie, against the prediction, unless a way has become quicker than usual.
@@ -21,14 +23,18 @@ struct Bracket {
   double middle = 0;
   double excess = 0;  ///< Of the round trip. It may all be on either way, so this is the bracket's width.
 
+  double lasting_excess = 0;  ///< The same, though the route has been so for long enough to count as usual.
+
   /// The most by which `offset` can be wrong.
   double leeway(double offset) const { return std::abs(offset - middle) + excess / 2; }
+  double lasting_leeway(double offset) const { return std::abs(offset - middle) + lasting_excess / 2; }
 };
 
 class PathReader {
  public:
   /// The show file's round trip is all that a node knows of a path when it starts.
-  explicit PathReader(Duration stated_round_trip) : quickest_(to_seconds(stated_round_trip)) {}
+  explicit PathReader(Duration stated_round_trip)
+      : quickest_(to_seconds(stated_round_trip)), quickest_ever_(quickest_) {}
 
   /// Takes over the usual round trip, and why it is longer now.
   void carry_on(const PathReader& earlier);
@@ -36,6 +42,12 @@ class PathReader {
   void blame_queue(double offset);
   /// `out` and `back` are how long the two probes took, by the predicted offset.
   void add(const Exchange& exchange, double out, double back);
+  /// Whether either way was much quicker than it usually can be.
+  bool is_too_quick(double out, double back) const { return out < least_out_ || back < least_back_; }
+  /// Forgets this run, and how quick each way can be.
+  void begin_again();
+  /// The last reading has moved the prediction by `offset`.
+  void follow(double offset);
   std::size_t probes() const { return back_.delays.size(); }
   /// Of the last reading. Half of it is the only hard bound on the error.
   std::optional<double> round_trip() const { return round_trip_; }
@@ -66,6 +78,12 @@ class PathReader {
                                      double prediction_error);
   void learn(double round_trip, double variance);
 
+  /// No error of the prediction explains a probe that arrives so long before it was sent.
+  static constexpr double kImpossibleDelay = -20e-3;
+
+  double least_out_ = kImpossibleDelay;
+  double least_back_ = kImpossibleDelay;
+  bool has_new_least_ = false;
   MonoTime last_sent_ = MonoTime::min();
   Way out_;
   Way back_;
@@ -76,6 +94,7 @@ class PathReader {
   double explained_at_ = 0;
   Bracket bracket_;
   double quickest_;  ///< The quickest round trip that has been stated or seen.
+  double quickest_ever_;
   double calm_at_ = 0;
 };
 

@@ -3,6 +3,8 @@
 #include <limits>
 #include <utility>
 
+#include "clock/jump_vote.h"
+
 namespace framelock {
 namespace {
 
@@ -13,7 +15,6 @@ constexpr double kRunShareOfAge = 0.55;
 
 /// How far two nodes on air usually differ.
 constexpr double kShowTimeError = 0.5e-3;
-constexpr double kImpossibleDelay = -20e-3;
 /// Paths that differ by less than this, noise apart, are averaged. Of others, the median is believed.
 constexpr double kAgreement = 0.3e-3;
 /// Ordinary jitter gives a reading less noise than this.
@@ -36,6 +37,7 @@ void PeerClock::carry_on(const PeerClock& earlier, const Exchange& first, MonoTi
 void PeerClock::blame_queue(double offset) {
   first_offset_ += from_seconds(offset);
   leeway_ += std::abs(offset);
+  lasting_leeway_ += std::abs(offset);
   run_probes_ = 0;
   for (PathReader& path : paths_) path.blame_queue(offset);
 }
@@ -52,17 +54,30 @@ double PeerClock::back_delay(const Exchange& exchange) const {
   return to_seconds(peer_time(exchange.received) - exchange.peer_sent);
 }
 
-bool PeerClock::contradicted_by(const Exchange& exchange) const {
-  return ready() && std::min(out_delay(exchange), back_delay(exchange)) < kImpossibleDelay;
+/// A jump of either clock makes one way look quicker, and the other slower. Probes from before it and after
+/// it would together give a round trip that is too short, and then the jump would pass for a queue. So only
+/// probes that are sent from now on count.
+void PeerClock::question(MonoTime now) {
+  questioned_at_ = now;
+  is_in_question_ = true;
+  upset_at_ = age(now);
+  run_probes_ = 0;
+  for (PathReader& path : paths_) path.begin_again();
 }
 
 void PeerClock::add(Path path, const Exchange& exchange, Duration longest_run) {
+  if (exchange.sent <= questioned_at_) return;
+  PathReader& reader = paths_.at(path);
+  const double out = out_delay(exchange);
+  const double back = back_delay(exchange);
+  if (out + back < -kLeastJump || (ready() && !is_in_question_ && reader.is_too_quick(out, back)))
+    return question(exchange.received);
+
   const double now = age(exchange.received);
   if (run_probes_++ == 0) run_start_ = now;
   run_middle_ += (now - run_middle_) / run_probes_;
 
-  PathReader& reader = paths_.at(path);
-  reader.add(exchange, out_delay(exchange), back_delay(exchange));
+  reader.add(exchange, out, back);
   const bool long_enough =
       now - run_start_ >= std::min((now - upset_at_) * kRunShareOfAge, to_seconds(longest_run));
   if (reader.probes() >= (long_enough ? kRunProbes : kMaxRunProbes)) read_paths(now);
@@ -81,11 +96,13 @@ void PeerClock::read_paths(double now) {
   const double moved = filter_.offset_at(run_middle_) - predicted;
 
   bool first = true;
-  for (const PathReader& path : paths_) {
+  for (PathReader& path : paths_) {
+    path.follow(moved);
     if (!path.round_trip()) continue;
-    if (std::exchange(first, false)) bound_ = leeway_ = std::numeric_limits<double>::max();
+    if (std::exchange(first, false)) bound_ = leeway_ = lasting_leeway_ = std::numeric_limits<double>::max();
     bound_ = std::min(bound_, *path.round_trip() / 2);
     leeway_ = std::min(leeway_, path.bracket().leeway(moved));
+    lasting_leeway_ = std::min(lasting_leeway_, path.bracket().lasting_leeway(moved));
   }
 }
 
@@ -99,6 +116,11 @@ void PeerClock::measure(double now, const std::vector<PathReading>& readings) {
     weight += reading.weight;
     offset += reading.weight * reading.offset;
     variance += squared(reading.weight * reading.noise);
+  }
+  if (std::exchange(is_in_question_, false) && !median.is_quicker &&
+      std::abs(offset / weight) > kLeastJump + median.noise) {
+    filter_.expect_jump(offset / weight);
+    jumped_at_ = origin_ + from_seconds(now);
   }
   // A noisy run may straddle a change of route. Then all paths err alike, and together are no surer than one.
   const double worst_variance = median.noise > kCalmNoise ? squared(median.noise) : 0;

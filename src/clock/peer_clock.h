@@ -25,11 +25,14 @@ class PeerClock {
   /// way.
   void blame_queue(double offset);
 
-  /// Whether a probe arrived well before it was sent, as happens after either machine has been suspended.
-  bool contradicted_by(const Exchange& exchange) const;
   void add(Path path, const Exchange& exchange, Duration longest_run);
 
   bool ready() const { return doubt_.has_value(); }
+  /// A probe has come too quickly, as after either machine has been paused, and the paths have not been read
+  /// since.
+  bool is_in_question() const { return is_in_question_; }
+  /// When it was last found that one of the two clocks had jumped.
+  MonoTime jumped_at() const { return jumped_at_; }
   /// How long it is since the first probe, or the last surprise.
   Duration settled_for(MonoTime now) const { return now - origin_ - from_seconds(upset_at_); }
   MonoTime peer_time(MonoTime now) const;
@@ -43,11 +46,14 @@ class PeerClock {
   double bound() const { return bound_; }
   /// In seconds, if the paths are lopsided only by what they now take longer than usual.
   double leeway() const { return leeway_; }
+  /// The same, against the show file's round trips, however long the paths have been slower.
+  double lasting_leeway() const { return lasting_leeway_; }
 
  private:
   double age(MonoTime now) const { return to_seconds(now - origin_); }
   double out_delay(const Exchange& exchange) const;
   double back_delay(const Exchange& exchange) const;
+  void question(MonoTime now);
   void read_paths(double now);
   void measure(double now, const std::vector<PathReading>& readings);
 
@@ -61,7 +67,11 @@ class PeerClock {
   std::optional<double> doubt_;
   double bound_ = 0;
   double leeway_ = 0;
+  double lasting_leeway_ = 0;
   double upset_at_ = 0;
+  MonoTime questioned_at_ = MonoTime::min();
+  bool is_in_question_ = false;
+  MonoTime jumped_at_ = MonoTime::min();
 };
 
 }  // namespace framelock

@@ -80,6 +80,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Check that it can reach a timekeeper, and that the show file's `delay_ms` is not too short."},
     {"clock_coasting", kClock, kWitness, kAtRisk, "Show time is coasting at {}",
      "Bring a timekeeper or its paths back before the error nears half a frame."},
+    {"clock_in_doubt", kClock, kWitness, kAtRisk, "Show time is in doubt at {}",
+     "Clear the queue. Or correct delay_ms and the host clock, and restart the node."},
     {"clock_slewing", kClock, kWitness, kNotice, "Show time is being steered at {}",
      "Wait, and find out whose clock moved."},
     {"store_failing", kDisk, kWitness, kAtRisk, "The disk fails at {}",

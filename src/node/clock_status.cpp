@@ -37,8 +37,9 @@ void add_clock_status(MonoTime now, const Show& show, const NodeConfig& self, co
                  fmt::format("It has no show time yet, so it is off the air.{}", slow_paths));
     return;
   }
-  status.add("clock_error_seconds", {}, to_seconds(timebase.error));
-  status.add("clock_bound_seconds", {}, to_seconds(std::max(state.bound, timebase.error)));
+  const Duration error = timebase.error + state.doubt;
+  status.add("clock_error_seconds", {}, to_seconds(error));
+  status.add("clock_bound_seconds", {}, to_seconds(std::max(state.bound, error)));
   status.add("clock_host_offset_seconds", {}, to_seconds(state.host_offset));
   status.add("clock_skew_ratio", {}, timebase.skew);
 
@@ -46,13 +47,19 @@ void add_clock_status(MonoTime now, const Show& show, const NodeConfig& self, co
   if (now - state.followed_at > kCoastingAlarmAfter) {
     status.alarm("clock_coasting", self.name,
                  fmt::format("No timekeeper has given the time for {} s. Show time may be {:.1f} ms out.{}",
-                             (now - state.followed_at) / 1s, to_ms(timebase.error), slow_paths),
+                             (now - state.followed_at) / 1s, to_ms(error), slow_paths),
                  "", now - state.followed_at);
   } else if (std::chrono::abs(state.correction) > tolerance) {
     status.alarm(
         "clock_slewing", self.name,
         fmt::format("Show time is {} {}, and is being steered there.", ahead_or_behind(-state.correction),
                     state.reference == Reference::kHosts ? "the timekeepers' host clocks" : "its reference"));
+  }
+  if (state.doubt > tolerance) {
+    status.alarm("clock_in_doubt", self.name,
+                 fmt::format("Show time may be {:.1f} ms out. It locked while every path was slower than the "
+                             "show file says, and the probes do not bear out its host clock.",
+                             to_ms(error)));
   }
   // Other nodes do not rest on their host clocks, so only a gross error is worth an engineer's time.
   const bool host_matters = self.timekeeper || self.clock == ClockSource::kHost;

@@ -542,8 +542,7 @@ TEST(Clock, AProcessRecallsNoTimeFromBeforeABootOrThatIsDamaged) {
   }
 }
 
-// These two are expected to fail. See journal/bug-first-clock-to-boot-sets-the-time.md and
-// journal/bug-start-behind-a-queue.md.
+// See journal/bug-first-clock-to-boot-sets-the-time.md.
 TEST(KnownBug, AShowThatBeganOnAWrongTimeFollowsItsHostsOnceTheyAreRight) {
   ClockRig rig(small_show());
   rig.set_clocks("london", 60s);
@@ -553,25 +552,51 @@ TEST(KnownBug, AShowThatBeganOnAWrongTimeFollowsItsHostsOnceTheyAreRight) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s).worst(), 2), "worst");
 }
 
-TEST(KnownBug, ANodeWithAWrongHostStartsBehindAQueueThatStays) {
+/// v1 cannot know the time, so its error must cover the truth, under an alarm, for as long as that lasts.
+void expect_doubt_is_told(ClockRig& rig) {
+  for (const Duration wait : {1s, 330s}) {
+    rig.world.run_for(wait);
+    const double error = std::abs(rig.error_ms(rig.machine("v1")));
+    ASSERT_GT(error, 10);
+    EXPECT_GT(rig.metric("v1", "clock_error_seconds") * 1000, error - 2);
+    EXPECT_THAT(rig.alarms("v1", "clock_in_doubt"), HasSubstr("slower than the show file says"));
+    EXPECT_EQ(rig.metric("v1", "clock_locks_total"), 1);
+  }
+}
+
+TEST(Clock, ANodeWithAWrongHostThatStartsBehindAQueueTellsOfItsDoubt) {
   ClockRig rig;
   rig.set_clocks("v1", 60s);
   rig.settle(3s);
   rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .one_way = true, .extra = 100ms});
   rig.start("v1");
   rig.lock();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s, "v1").worst(), 2), "worst");
+  expect_doubt_is_told(rig);
 }
 
-// So is this, whose probes are those of ANodeWithATrueHostStartsBehindAQueueThatStays.
-TEST(KnownBug, ANodeWhoseHostIsOutByJustWhatItsRouteHasGrownLocksTrue) {
+TEST(Clock, ADoubtEndsWhenTheQueueDrains) {
+  ClockRig rig;
+  rig.set_clocks("v1", 60s);
+  rig.settle(3s);
+  rig.world.impair({.kind = Kind::kDelay, .lasts = 15s, .site = id_of("v1"), .one_way = true, .extra = 40ms});
+  rig.start("v1");
+  rig.world.run_for(14s);
+  ASSERT_NE(rig.alarms("v1", "clock_in_doubt"), "");
+  rig.world.run_for(25s);
+  EXPECT_THAT(rig.watch(1s, "v1"), StaysWithin(2ms));
+  EXPECT_EQ(rig.alarms("v1", "clock_in_doubt"), "");
+  EXPECT_LT(rig.metric("v1", "clock_error_seconds"), 2e-3);
+}
+
+// Its probes are those of ANodeWithATrueHostStartsBehindAQueueThatStays.
+TEST(Clock, ANodeWhoseHostIsOutByJustWhatItsRouteHasGrownTellsOfItsDoubt) {
   ClockRig rig;
   rig.set_clocks("v1", 20ms);
   rig.settle(3s);
   rig.world.impair({.kind = Kind::kDelay, .site = id_of("v1"), .extra = 20ms});
   rig.start("v1");
   rig.lock();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(rig.watch(1s, "v1").worst(), 2), "worst");
+  expect_doubt_is_told(rig);
 }
 
 TEST(KnownBug, ANodeWithAWrongHostOnAMuchLongerRouteLocksWithinThreeSeconds) {

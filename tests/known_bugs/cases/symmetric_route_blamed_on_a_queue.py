@@ -1,5 +1,6 @@
-"""A venue's paths are symmetric and have no queue, but take 40 ms where the file says 20. Its host clock is 20 ms out. The probes
-give the true time, so the gateway must lock on it. With --control the host clock is 30 ms out, which is worse.
+"""A venue's paths are symmetric and have no queue, but take 40 ms where the file says 20. Its host clock is 20 ms out. A true host
+behind a queue gives the same probes, so the gateway must have the show's time, or say how far out it may be.
+With --control the host clock is 30 ms out, which is worse.
 """
 import os
 import time
@@ -21,4 +22,5 @@ with Show(NODES, delays_ms=[40, 40]) as show:
         metrics = show.metrics("v")
         wrong = OUT - metrics["clock_host_offset_seconds"]  # The routers' hosts have the true time.
         print(f"out by {wrong * 1000:.1f} ms, and claims {metrics['clock_error_seconds'] * 1000:.2f} ms; alarms {show.alarms('v')}")
-    verdict(abs(wrong) < 0.005, "the gateway has the show's time", f"it is {wrong * 1000:.1f} ms out")
+    is_told = abs(wrong) < metrics["clock_error_seconds"] + 0.005 and "clock_in_doubt" in str(show.alarms("v"))
+    verdict(abs(wrong) < 0.005 or is_told, "the gateway has the show's time, or tells of its doubt", f"it is {wrong * 1000:.1f} ms out")
