@@ -21,6 +21,17 @@ bool has_picture(const Air& air) {
   return air.state == Air::State::kOnAir || air.state == Air::State::kSilent || air.is_partial;
 }
 
+/// Whether each of two twins is sending, and has sent what the other missed.
+bool make_up_for_each_other(const FailingLeg& one, const FailingLeg& other) {
+  const auto sends = [](const Air& air) {
+    return air.state == Air::State::kOnAir || air.state == Air::State::kSilent;
+  };
+  return sends(one.otherwise) && sends(other.otherwise) &&
+         std::ranges::equal(one.flows, other.flows, [](const Misses& own, const Misses& twins) {
+           return !own.shared_with(twins).is_failing();
+         });
+}
+
 }  // namespace
 
 AirWatch::AirWatch(Node& node) : node_(node), reach_(node, kTrueFor) {}
@@ -75,13 +86,24 @@ std::optional<Air> AirWatch::air_at(MonoTime now, Id receiver, const Output& out
              node_.show().name_of(receiver) + " does not have this output in its show file"};
 }
 
-/// Twins share their viewers, and the better serves them. It gives that one, and its air.
+/// Twins share their viewers, who get each frame that either sends. Otherwise the better serves them. It
+/// gives that one, and its air.
 std::optional<std::pair<Id, Air>> AirWatch::air_of_twins(MonoTime now, Id receiver,
                                                          const Output& output) const {
   auto air = air_at(now, receiver, output);
   const NodeConfig& config = node_.show().nodes.at(receiver);
   auto twin = config.has_twin() ? air_at(now, config.twin, output) : air;
   if (!air || !twin) return std::nullopt;
+  const auto leg_at = [&](Id id) -> const FailingLeg* {
+    const Following* following = lookup(receivers_, id);
+    if (following == nullptr || !following->report || now >= following->report->asked + kTrueFor)
+      return nullptr;
+    return lookup(following->report->legs, output.id);
+  };
+  const FailingLeg* one = leg_at(receiver);
+  const FailingLeg* other = config.has_twin() ? leg_at(config.twin) : nullptr;
+  if (one != nullptr && other != nullptr && make_up_for_each_other(*one, *other))
+    std::tie(air, twin) = std::pair(one->otherwise, other->otherwise);
   const auto rank = [](const Air& each) {
     const bool is_wholly_silent = each.state == Air::State::kSilent && !each.is_partial;
     return std::tuple(!has_picture(each), is_wholly_silent, each.state, !each.is_partial);

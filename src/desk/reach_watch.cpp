@@ -69,7 +69,8 @@ ReachWatch::Finding ReachWatch::find(MonoTime now, Id receiver, const Output& ou
     const Reach* answer = answer_of(router, 0s);
     return answer != nullptr && std::ranges::count(answer->receivers, receiver) > 0;
   };
-  if (std::ranges::any_of(site.routers, hears_it)) return Finding::kSiteHearsIt;
+  if (std::ranges::any_of(site.routers, hears_it) || std::ranges::any_of(output.replicas, hears_it))
+    return Finding::kSiteHearsIt;
   if (count(site.routers, true, kLinksReturnWithin) > 0) return Finding::kSiteAnswers;
   // A desk that is cut off may still hear a few who are cut off with it, so most must agree.
   const std::vector<Id> feeders = feeders_of(site, output);

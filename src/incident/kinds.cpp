@@ -190,6 +190,8 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Check the route, MTU and load that the cause names.", "not sent"},
     {"rtp_out_format", kOutput, kProduct, kOnAir, "A camera of another format is on {}",
      "Cut away, and correct that camera.", "frozen"},
+    {"rtp_out_stalled", kOutput, kProduct, kOnAir, "The receiver sends no frames of {}",
+     "Give it real-time priority and cores of its own, or restart it."},
     {"rtp_out_late", kOutput, kProduct, kOnAir, "The receiver drops frames of {}",
      "Give the receiver real-time priority, and cores that nothing else uses.", "dropped frames"},
     {"sidecar_down", kOutput, kProduct, kAtRisk, "The process of {} has failed",

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "time/rate.h"
 #include "time/time.h"
@@ -27,10 +28,30 @@ struct Air {
 /// By output.
 using Airs = std::map<Id, Air>;
 
+/// Which of a flow's last 32 frames a receiver has missed.
+struct Misses {
+  /// A stray repeat is a matter for an alarm, and not for a director's monitor.
+  static constexpr int kMissesOfAFailure = 5;
+
+  FrameNumber newest = 0;
+  std::uint32_t missed = 0;  ///< A bit for each frame, the newest lowest.
+
+  bool is_failing() const;
+  /// Those that both are known to have missed.
+  Misses shared_with(const Misses& other) const;
+};
+
+/// An output of which a twin has missed too many frames. The other twin may have sent them.
+struct FailingLeg {
+  std::vector<Misses> flows;
+  Air otherwise;  ///< What its air is but for those.
+};
+
 /// Topic::kAir. It answers Topic::kAirRequest, whose body is `asked`.
 struct AirReport {
   MonoTime asked;  ///< By the desk's clock.
   Airs outputs;
+  std::map<Id, FailingLeg> legs;
 };
 
 }  // namespace framelock

@@ -11,16 +11,17 @@ class AirRecord {
   void note(MonoTime now, const PlayoutOutcome& handed);
   /// `outlet` is the status of where the frames go next.
   Air judge(MonoTime now, const Show& show, const Output& output, const Status& outlet) const;
+  /// Empty unless it has missed too many frames of the output's picture or of a sound.
+  std::optional<FailingLeg> failing_leg(MonoTime now, const Show& show, const Output& output,
+                                        const Status& outlet) const;
 
  private:
   struct Recent {
-    std::uint32_t missed = 0;  ///< A bit for each frame, the newest lowest.
+    Misses misses;
     PlayoutResult last_miss{};
     FrameNumber last_played = 0;
     MonoTime handed_at;
     MonoTime heard_at;  ///< When it last was anything but silence.
-
-    bool is_failing() const;
   };
 
   std::map<Id, Recent> flows_;

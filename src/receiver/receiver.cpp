@@ -176,8 +176,11 @@ void Receiver::report_air(MonoTime now, const Message& request) {
   if (shared_.outlet != nullptr) shared_.outlet->report(outlet);
   AirReport report{*asked};
   for (const auto& [id, counts] : counts_) {
-    if (const Output* output = lookup(show().outputs, id))
-      report.outputs[id] = air_.judge(now, show(), *output, outlet);
+    const Output* output = lookup(show().outputs, id);
+    if (output == nullptr) continue;
+    report.outputs[id] = air_.judge(now, show(), *output, outlet);
+    if (!self().has_twin()) continue;
+    if (auto leg = air_.failing_leg(now, show(), *output, outlet)) report.legs[id] = *std::move(leg);
   }
   send(now, request.from, Topic::kAir, report);
 }

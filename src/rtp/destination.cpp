@@ -1,5 +1,7 @@
 #include "rtp/destination.h"
 
+#include <bit>
+
 #include "media/essence.h"
 #include "rtp/media_clock.h"
 #include "rtp/sockets.h"
@@ -75,11 +77,13 @@ void Destination::check_routes() {
 }
 
 bool Destination::send(const Batch& batch) {
+  ++batches_;
   if (is_switched_off(batch.peer)) return true;
   Way& way = ways_[batch.peer];
   const bool sent = way.socket && way.socket->send(batch);
   // Its interface may have been replugged, or given another address.
-  needs_sockets_ |= !sent && errno != EAGAIN;
+  needs_sockets_ |= !sent && errno != EAGAIN && errno != ENOBUFS;
+  if (!sent) refused_frames_ |= 1U;
   if (sent && !session_.empty()) way.report.count(batch);
   return sent;
 }
@@ -87,15 +91,28 @@ bool Destination::send(const Batch& batch) {
 void Destination::play(const Playout& playout, StampLead age) {
   if (!session_.empty() && playout.frame % rate_.frames_in(kReportInterval) == 0) send_reports(playout.frame);
   const StampLead lead = setting_.stamp == Stamping::kPlayout ? age : StampLead{};
-  if (picture_)
-    return picture_->play_grains(playout.due, playout.frame, playout.repeat, playout.layers,
-                                 playout.sequences, lead.own);
+  refused_frames_ <<= 1U;
+  if (picture_) {
+    picture_->play_grains(playout.due, playout.frame, playout.repeat, playout.layers, playout.sequences,
+                          lead.own);
+    has_progressed_ |= is_ready();  // It has nothing to send yet.
+    return;
+  }
+  has_progressed_ = true;
   content_.clear();
   if (!playout.layers.empty()) playout.layers.front()->copy_to(content_);
   Bytes content = content_;
   if (std::holds_alternative<SoundFormat>(setting_.format))
     content = read_sound(content).value_or(SoundFrame{}).samples;
   level_->play(playout.due, playout.frame, content, lead);
+}
+
+MonoTime Destination::poll(MonoTime now) {
+  if (!picture_) return level_->poll(now);
+  const std::uint64_t before = batches_;
+  const MonoTime due = picture_->poll(now);
+  has_progressed_ |= batches_ > before && is_ready();
+  return due;
 }
 
 void Destination::send_reports(FrameNumber frame) const {
@@ -108,6 +125,7 @@ void Destination::send_reports(FrameNumber frame) const {
 
 void Destination::report(MonoTime now, Status& status) const {
   picture_ ? picture_->report(now, status) : level_->report(now, status);
+  status.add("rtp_out_recent_refused_frames", {{"output", setting_.name}}, std::popcount(refused_frames_));
 }
 
 }  // namespace framelock::rtp

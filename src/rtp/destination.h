@@ -38,7 +38,9 @@ class Destination {
   bool is_ready() const { return !picture_ || !picture_->is_sending(); }
   /// The playout is `age` after its capture.
   void play(const Playout& playout, StampLead age);
-  MonoTime poll(MonoTime now) { return picture_ ? picture_->poll(now) : level_->poll(now); }
+  MonoTime poll(MonoTime now);
+  /// Whether it has finished with a frame since the last call. A picture that it dropped does not count.
+  bool take_progress() { return std::exchange(has_progressed_, false); }
   void report(MonoTime now, Status& status) const;
 
  private:
@@ -65,6 +67,9 @@ class Destination {
   std::map<Address, Way> ways_;  ///< By destination.
   std::vector<Origin> origins_;
   bool needs_sockets_ = true;
+  bool has_progressed_ = false;
+  std::uint64_t batches_ = 0;
+  std::uint32_t refused_frames_ = 0;  ///< A bit for each that lacks a packet, the newest lowest.
   std::string session_;
   std::shared_ptr<const std::set<Address>> held_;
 };

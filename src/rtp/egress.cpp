@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <deque>
 #include <fstream>
 #include <sstream>
@@ -19,6 +20,8 @@ namespace {
 
 /// For each stream. A thread that has been held up for longer skips to the present.
 constexpr std::size_t kMaxWaitingFrames = 2;
+/// Counted in the frames that are handed on, so that a stop of the whole process is not taken for it.
+constexpr Duration kStalledAfter = 400ms;
 
 /// A reader never sees half a file. Each start writes it afresh, so it needs no sync.
 void write_sdp_file(const std::filesystem::path& file, const std::string& text, Id writer) {
@@ -42,7 +45,8 @@ class Sender final : public ServiceLoop {
     const std::scoped_lock lock(mutex_);
     for (auto entry = waiting_.lower_bound({flow, {}}); entry != waiting_.end() && entry->first.first == flow;
          ++entry) {
-      std::deque<Playout>& waiting = entry->second;
+      ++*entry->second.unsent;
+      std::deque<Playout>& waiting = entry->second.frames;
       if (waiting.size() == kMaxWaitingFrames) waiting.pop_front();
       waiting.push_back(playout);
       loop().wake();
@@ -55,6 +59,18 @@ class Sender final : public ServiceLoop {
   /// Where a stream goes, and from where. Two sources may send to one group.
   using Way = std::pair<std::vector<Address>, std::optional<Address>>;
   using Key = std::pair<Level, Way>;
+
+  /// The frames that have been handed on since a stream last sent one whole.
+  using Unsent = std::shared_ptr<std::atomic<FrameNumber>>;
+  struct Queue {
+    std::deque<Playout> frames;
+    Unsent unsent = std::make_shared<Unsent::element_type>(0);
+  };
+  struct Watched {
+    std::string name;
+    Unsent unsent;
+    FrameNumber most_unsent = 0;
+  };
 
   /// The streams of one output that are in one SDP file.
   struct Session {
@@ -141,16 +157,21 @@ class Sender final : public ServiceLoop {
 
     // A new stream takes the numbers and waiting frames of one of its level's, so that both send the same.
     const std::scoped_lock lock(mutex_);
-    std::map<Key, std::deque<Playout>> waiting;
+    std::map<Key, Queue> waiting;
+    std::vector<Watched> watched;
     for (auto& [key, stream] : streams_) {
       const bool is_new = std::ranges::count(added, key) > 0;
       const auto before = is_new ? waiting_.lower_bound({key.first, {}}) : waiting_.find(key);
-      waiting.try_emplace(key);
+      Queue& queue = waiting[key];
+      if (!is_new) queue.unsent = before->second.unsent;
+      if (stream.setting().switched_off.empty())
+        watched.push_back({stream.setting().name, queue.unsent, show().rate.frames_in(kStalledAfter)});
       if (before == waiting_.end() || before->first.first != key.first) continue;
-      waiting[key] = before->second;
+      queue.frames = before->second.frames;
       if (is_new) stream.number_as((ended.contains(before->first) ? ended : streams_).at(before->first));
     }
     waiting_ = std::move(waiting);
+    watched_.publish(std::move(watched));
   }
 
   /// Opens what needs it, and has the SDP file written if that has changed.
@@ -187,6 +208,8 @@ class Sender final : public ServiceLoop {
       MonoTime due = send_due(stream);
       while (stream.is_ready() && play_next(key, stream)) due = send_due(stream);
       next = std::min(next, due);
+      // Only this thread changes the map, so it needs no mutex to read it.
+      if (stream.take_progress()) *waiting_.at(key).unsent = 0;
     }
     if (!std::exchange(has_new_settings_, false)) return next;
     make_streams(false);
@@ -196,7 +219,7 @@ class Sender final : public ServiceLoop {
   /// False if no frame is waiting, or the stream must first be made anew.
   bool play_next(const Key& key, Destination& stream) {
     std::unique_lock lock(mutex_);
-    std::deque<Playout>& waiting = waiting_.at(key);
+    std::deque<Playout>& waiting = waiting_.at(key).frames;
     if (waiting.empty()) return false;
     Flow& flow = flows_.at(stream.setting().flow);
     const std::uint32_t settings = waiting.front().settings;
@@ -230,9 +253,18 @@ class Sender final : public ServiceLoop {
     for (auto entry = waiting_.lower_bound({level, {}});
          entry != waiting_.end() && entry->first.first == level; ++entry) {
       if (!streams_.at(entry->first).is_ready()) return false;
-      if (!entry->second.empty() && entry->second.front().settings == in_use) return false;
+      const std::deque<Playout>& frames = entry->second.frames;
+      if (!frames.empty() && frames.front().settings == in_use) return false;
     }
     return true;
+  }
+
+  void report_stalls(Status& status) const override {
+    for (const auto all = watched_.get(); const auto& [name, unsent, most_unsent] : *all) {
+      if (*unsent > most_unsent)
+        status.alarm("rtp_out_stalled", name,
+                     fmt::format("no frame of {} leaves: the thread that sends it is held up", name));
+    }
   }
 
   void on_status(MonoTime now, Status& status) override {
@@ -273,7 +305,8 @@ class Sender final : public ServiceLoop {
   std::map<Key, Destination> streams_;
   Sessions sessions_;
   std::mutex mutex_;
-  std::map<Key, std::deque<Playout>> waiting_;
+  std::map<Key, Queue> waiting_;
+  Latest<std::vector<Watched>> watched_;
 };
 
 std::vector<Load> outputs_sent(const Show& show, Id receiver) {

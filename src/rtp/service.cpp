@@ -78,6 +78,7 @@ void Service::report(Status& status) const {
     const auto own = thread->status_.get();
     status.metrics.insert(status.metrics.end(), own->metrics.begin(), own->metrics.end());
     status.alarms.insert(status.alarms.end(), own->alarms.begin(), own->alarms.end());
+    thread->report_stalls(status);
   }
 }
 

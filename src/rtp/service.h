@@ -38,6 +38,8 @@ class ServiceLoop {
   virtual void on_show() = 0;
   virtual MonoTime on_poll(MonoTime now) = 0;
   virtual void on_status(MonoTime now, Status& status) = 0;
+  /// Adds what the thread could not say of itself if it had stopped. Any thread may call it.
+  virtual void report_stalls(Status& /*status*/) const {}
 
   /// Whether a camera or output is this thread's.
   bool serves(Id subject) const;

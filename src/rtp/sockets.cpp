@@ -53,6 +53,11 @@ UdpSocket open_output(const RtpOutput& output, const Address& source) try {
                             .broadcast = true,
                             .dscp = output.dscp});
   set_ip_option(socket, v6, v6 ? IPV6_MULTICAST_HOPS : IP_MULTICAST_TTL, output.ttl, "cannot set the TTL");
+  // Without this, a packet that this machine's own queue drops counts as sent (send(2), ENOBUFS).
+  set_ip_option(socket, v6, v6 ? IPV6_RECVERR : IP_RECVERR, 1, "cannot ask for errors");
+  // It would otherwise keep megabytes of ICMP, which nobody reads.
+  constexpr int kNone = 0;
+  setsockopt(socket.fd(), SOL_SOCKET, SO_RCVBUF, &kNone, sizeof kNone);
   return socket;
 } catch (const std::system_error& error) {
   if (!source.is_set() || error.code() != std::errc::address_in_use) throw;

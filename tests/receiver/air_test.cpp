@@ -58,9 +58,21 @@ TEST_F(AirOfAReceiver, IncludesWhatBecameOfTheFramesOnTheWayOut) {
   };
   EXPECT_EQ(with("rtp_out_format", kOutput, 9), kFrozen);
   EXPECT_EQ(with("rtp_out_refused", kOutput, 9), kAbsent);
+  EXPECT_EQ(with("rtp_out_stalled", kOutput, 9), kAbsent);
   EXPECT_EQ(with("rtp_out_refused", "world/out2", 9), kOnAir);
   EXPECT_EQ(with("rtp_out_setup", kOutput, 0), kAbsent);
   EXPECT_EQ(with("rtp_out_setup", kOutput, 9), kOnAir);  // Only its SDP file is lacking.
+}
+
+TEST_F(AirOfAReceiver, OutlastsAFewFramesThatTheKernelRefused) {
+  hand_on(PlayoutResult::kPicture, 50);
+  const auto with = [&](double frames) {
+    return air({}, {{{"rtp_out_recent_refused_frames", {{"output", kOutput}}, frames}},
+                    {{"rtp_out_refused", kOutput, "why"}}})
+        .state;
+  };
+  EXPECT_EQ(with(4), kOnAir);
+  EXPECT_EQ(with(5), kAbsent);
 }
 
 TEST_F(AirOfAReceiver, TellsOfOneDestinationThatIsSwitchedOff) {
@@ -121,6 +133,39 @@ TEST(AirOfSound, TellsOfOneSilentLevelOfTwo) {
   ASSERT_EQ(with_silent(0), kOnAir);
   ASSERT_EQ(with_silent(2), kSilent);
   EXPECT_EQ(with_silent(1), kSilent);
+}
+
+TEST(AirOfTwins, CountsOnlyTheFramesThatBothMissed) {
+  Rig rig(replaced(
+      small_show(), R"({ address = "10.2.1.100:7000" })",
+      R"([{ address = "10.2.1.100:7000" }, { address = "10.2.1.102:7000", twin_of = "receiver" }])"));
+  const Output& output = rig.show->outputs.at(id_of(kOutput));
+  AirWatch watch(rig.start("london/desk"));
+  MonoTime now = rig.machine("london/desk").now();
+  watch.watch(now, id_of("world"));
+  // It skips six frames from `first`, and reports after `last`.
+  const auto hear = [&](const char* twin, FrameNumber first, FrameNumber last, const Status& outlet) {
+    AirRecord record;
+    for (FrameNumber frame = 1; frame <= last; frame += frame == first ? 6 : 1)
+      record.note(now, frame == first ? PlayoutOutcome{output.id, PlayoutResult::kSkipped, 6}
+                                      : PlayoutOutcome{.output = output.id, .frame = frame});
+    const AirReport report{now,
+                           {{output.id, record.judge(now, *rig.show, output, outlet)}},
+                           {{output.id, record.failing_leg(now, *rig.show, output, outlet).value()}}};
+    EXPECT_EQ(report.outputs.at(output.id).state, kAbsent);
+    EXPECT_TRUE(watch.on_report(now, {id_of(twin), Topic::kAir, encode(report)}));
+  };
+  const auto state_with = [&](FrameNumber second_stop, const Status& outlet = {}) {
+    now += 100ms;
+    hear("london/receiver", 50, 70, {});
+    hear("london/receiver2", second_stop, 73, outlet);
+    watch.poll(now);
+    return watch.shared().get()->at(output.id).state;
+  };
+  EXPECT_EQ(state_with(63), kOnAir);
+  EXPECT_EQ(state_with(52), kOnAir);
+  EXPECT_EQ(state_with(51), kAbsent);
+  EXPECT_EQ(state_with(63, {{}, {{"rtp_out_stalled", kOutput, "why"}}}), kAbsent);
 }
 
 TEST(AirOfTwins, IsThatOfTheBetterAndIsUnheardWithinASecondOfTheirHubsSilence) {

@@ -120,7 +120,7 @@ TEST(KnownBug, ATwinGatewayAndARouterMayStopAtOnceThoughTheDelayHasNoTimeForARes
 }
 
 /// The other hub's replica feeds it.
-TEST(KnownBug, AReceiverThatIsPlayingNeverReadsAsOffAir) {
+TEST(Air, AReceiverThatIsPlayingNeverReadsAsOffAir) {
   Studio studio(drill::parse_drill(R"(
       video = { mbps = 0.1 }
       venue = [{ name = "v1", cameras = 2 }]
@@ -140,7 +140,7 @@ TEST(KnownBug, AReceiverThatIsPlayingNeverReadsAsOffAir) {
   };
   const Air::State state = state_after(3s);
   ASSERT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, Air::State::kAbsent), "kAbsent");
+  EXPECT_EQ(state, Air::State::kUnheard);
 }
 
 }  // namespace
