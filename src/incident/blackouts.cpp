@@ -8,7 +8,8 @@ namespace framelock {
 namespace {
 
 constexpr Duration kHalfAPulse = 500ms;
-/// However quickly routers come back, those that died within one pulse of each other were out together.
+/// However quickly routers come back, those that died within one pulse of each other may have been out
+/// together.
 constexpr Duration kLeastOutage = 2 * kHalfAPulse;
 /// A router misses a peer far sooner than this.
 constexpr Duration kMissedWithin = 5s;
@@ -30,8 +31,27 @@ Fact from_last_word(Fact outage, const Facts& facts) {
     if (fact->id.node == outage.id.node && fact->id.run != outage.id.run && fact->end < outage.end)
       outage.start = std::max(outage.start, fact->end);
   }
-  outage.end = std::max(outage.end, outage.start + kLeastOutage);
   return outage;
+}
+
+ShowTime latest_end(const Fact& outage) { return std::max(outage.end, outage.start + kLeastOutage); }
+
+/// Whether a receiver had no picture of one of the routers' outputs just then, for as long as a start takes.
+bool is_borne_out(const Fact& outage, const Facts& gaps) {
+  return std::ranges::any_of(gaps, [&](const FactPtr& gap) {
+    return gap->start < latest_end(outage) + kLeastOutage && outage.start < gap->end &&
+           std::ranges::any_of(outage.context.teams, [&](const Team& team) {
+             return std::ranges::count(team.outputs, gap->subject) > 0;
+           });
+  });
+}
+
+/// A router may have run for half a pulse longer than it says, so routers that restart in turn can seem to
+/// overlap. Only a receiver can tell those from a brief power cut.
+bool were_out_together(const Fact& one, const Fact& other, const Facts& gaps) {
+  const ShowTime start = std::max(one.start, other.start);
+  if (start >= std::min(latest_end(one), latest_end(other)) || !shares_a_production(one, other)) return false;
+  return start + kHalfAPulse < std::min(one.end, other.end) || is_borne_out(one, gaps);
 }
 
 /// The note may be from a disk that was put back. A peer that ran all the while saw when the router stopped.
@@ -84,7 +104,10 @@ Facts shared_outages(const Facts& facts, std::string_view kind) {
   std::map<Id, Facts> by_witness;
   for (const FactPtr& fact : facts) by_witness[fact->id.node].push_back(fact);
   std::vector<Fact> outages;
+  Facts gaps;
   for (const FactPtr& fact : facts) {
+    const bool is_long = fact->frames >= to_seconds(kHalfAPulse) * fact->context.frames_per_second;
+    if (fact->kind == kOutputStarting || (fact->kind == "repeats" && is_long)) gaps.push_back(fact);
     if (fact->kind == kind)
       outages.push_back(from_peers_word(from_last_word(*fact, by_witness.at(fact->id.node)), by_witness));
   }
@@ -92,12 +115,13 @@ Facts shared_outages(const Facts& facts, std::string_view kind) {
   for (const Fact& outage : outages) {
     ShowTime start = ShowTime::max();
     for (const Fact& other : outages) {
-      if (other.start < outage.end && outage.start < other.end && shares_a_production(outage, other))
+      if (were_out_together(outage, other, gaps))
         start = std::min(start, std::max(outage.start, other.start));
     }
     if (start == ShowTime::max()) continue;
     Fact part = outage;
     part.start = start;
+    part.end = latest_end(outage);
     shared.push_back(std::make_shared<const Fact>(std::move(part)));
   }
   return shared;

@@ -336,6 +336,30 @@ Episodes::Episodes(const Facts& reported, ShowTime now) : now_(now) {
     if (episode.trouble == Trouble::kNode && episode.facts.front()->kind == "peer_down")
       trim_to_last_heard(episode, run_starts);
   }
+  find_gaps(facts);
+}
+
+void Episodes::find_gaps(const Facts& facts) {
+  std::map<std::string, Facts> accusations;  // By witness.
+  for (const FactPtr& fact : facts) {
+    if (fact->kind == "peer_down") accusations[fact->witness].push_back(fact);
+  }
+  for (std::size_t at = 0; at < all_.size(); ++at) {
+    Episode& episode = all_[at];
+    if (episode.trouble == Trouble::kNode && episode.end - episode.start > 2 * kLeastPause) {
+      episode.ran_through =
+          std::ranges::any_of(accusations[episode.things.front()], [&](const FactPtr& fact) {
+            return fact->start <= episode.start + kLeastPause &&
+                   end_of(*fact, now_) >= episode.end - kLeastPause;
+          });
+    }
+    for (const FactPtr& fact : episode.facts) {
+      if (fact->kind == "repeats" || fact->kind == kOutputStarting) gaps_[fact->subject].insert(at);
+      if (episode.trouble != Trouble::kNode || fact->context.role != Role::kReceiver || episode.ran_through)
+        continue;
+      for (const std::string& production : fact->context.productions) dead_receivers_[production].insert(at);
+    }
+  }
 }
 
 std::span<const Episode> Episodes::during(const Episode& like, ShowTime start, ShowTime end) const {
@@ -394,6 +418,29 @@ int Episodes::spares(const Team& team, ShowTime time) const { return working(tea
 
 bool Episodes::stops_a_team(const Episode& outage, ShowTime time) const {
   return std::ranges::any_of(outage.teams_at(time), [&](const Team& team) { return spares(team, time) < 0; });
+}
+
+bool Episodes::may_be_uncounted(const Team& routers, ShowTime time) const {
+  const auto* receivers = lookup(dead_receivers_, routers.production);
+  return std::ranges::any_of(lost(routers, time), &Episode::is_a_blackout) ||
+         (receivers != nullptr && std::ranges::any_of(*receivers, [&](std::size_t at) {
+            return all_[at].start <= time && time <= all_[at].end && stops_a_team(all_[at], time);
+          }));
+}
+
+bool Episodes::is_stop_proven(const Team& routers, ShowTime time) const {
+  ShowTime end = time;
+  for (const Episode* outage : lost(routers, time)) end = std::max(end, back_at(routers, *outage));
+  // A receiver that went with the routers, and that nobody missed, tells of its start when they are back.
+  const auto is_then = [&](std::size_t at) {
+    return all_[at].start <= (all_[at].is_a_start() ? end + kLastWord : time + kAtOnce) &&
+           time - kLeastPause <= all_[at].end;
+  };
+  return may_be_uncounted(routers, time) ||
+         std::ranges::any_of(routers.outputs, [&](const std::string& output) {
+           const auto* gaps = lookup(gaps_, output);
+           return gaps != nullptr && std::ranges::any_of(*gaps, is_then);
+         });
 }
 
 Duration Episodes::may_have_shared(const Fact& stall) const {

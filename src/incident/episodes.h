@@ -1,6 +1,7 @@
 // The first step from facts to incidents: what each fact is about, and which of them go together.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "incident/fact.h"
@@ -27,6 +28,8 @@ struct Episode {
   ShowTime end;  ///< Now, if it stands.
   bool stands = false;
   Facts facts;
+  bool ran_through =
+      false;  ///< Of a node's outage: it was missing others all the while, so it was only cut off.
 
   bool is_a_start() const { return detail == kOutputStarting; }
   bool is_an_orderly_stop() const;
@@ -61,15 +64,23 @@ class Episodes {
   /// How many more members it could lose at `time`. Below zero, it has stopped working.
   int spares(const Team& team, ShowTime time) const;
   bool stops_a_team(const Episode& outage, ShowTime time) const;
+  /// Whether a production may have lost frames at `time` that no receiver counted: one was down, or its
+  /// routers say themselves that they were.
+  bool may_be_uncounted(const Team& routers, ShowTime time) const;
+  /// Whether more than the word of those who missed its routers shows that it was off air.
+  bool is_stop_proven(const Team& routers, ShowTime time) const;
   /// The longest that a receiver's twin may have been held up with it, where that is not known.
   Duration may_have_shared(const Fact& stall) const;
 
  private:
+  void find_gaps(const Facts& facts);
   /// Until when a router that had not joined the team's production at `time` stayed out.
   std::optional<ShowTime> waits_until(const Team& team, const std::string& member, ShowTime time) const;
 
   ShowTime now_;
   std::vector<Episode> all_;
+  std::map<std::string, std::set<std::size_t>> gaps_;  ///< By output: its repeats and its receivers' starts.
+  std::map<std::string, std::set<std::size_t>> dead_receivers_;  ///< By production.
 };
 
 }  // namespace framelock

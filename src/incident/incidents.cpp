@@ -11,6 +11,8 @@ namespace {
 
 /// A run of lost probes looks like a path that is down, or full, for less than this.
 constexpr Duration kBlip = 3s;
+/// A router that takes a seat, as in a move, votes well within this.
+constexpr Duration kJoiningTime = 10s;
 /// The start and the end of an outage are each known to about a second.
 constexpr Duration kEstimateError = 3s;
 
@@ -60,6 +62,10 @@ void date(const Story& story, Incident& incident) {
 
 bool is_blip(const Story& story) {
   return story.effects.empty() && std::ranges::all_of(story.causes, [](const Episode* cause) {
+           const auto is_a_quick_join = [](const FactPtr& fact) {
+             return fact->kind == "schedule_not_joined" && fact->end - fact->start < kJoiningTime;
+           };
+           if (std::ranges::all_of(cause->facts, is_a_quick_join)) return true;
            return (cause->trouble == Trouble::kPath || cause->trouble == Trouble::kCongestion) &&
                   cause->end - cause->start < kBlip;
          });
@@ -133,6 +139,9 @@ struct Stoppage {
   std::vector<Span> spans;
   double frames_per_second = 0;
   bool was_watched = false;
+  /// A receiver was down too, or the routers say themselves that they were. Otherwise the receivers have
+  /// counted.
+  bool may_be_uncounted = false;
 
   std::int64_t frames_in(Duration time) const {
     return static_cast<std::int64_t>(to_seconds(time) * frames_per_second);
@@ -173,6 +182,8 @@ void add_stoppages(const Episodes& episodes, const Episode& outage, const Incide
       for (const std::string& output : team.outputs) {
         Stoppage& stoppage = stoppages[output];
         stoppage.spans.push_back({stop, back});
+        stoppage.may_be_uncounted |=
+            team.production.empty() ? !outage.ran_through : episodes.may_be_uncounted(team, time);
         stoppage.frames_per_second = fact->context.frames_per_second;
         stoppage.was_watched =
             stoppage.was_watched || was_watched(incident, output, answered - kEstimateError);
@@ -226,6 +237,13 @@ void estimate_costs(const Episodes& episodes, const Story& story, const Incident
     // A receiver that has restarted was not merely cut off, and its count has a hole that ends only now.
     const std::vector<Span> starts = starts_of(output, incident.facts, episodes.now());
     const ShowTime back = std::ranges::max(stoppage.spans, {}, &Span::end).end;
+    if (starts.empty() && !stoppage.may_be_uncounted) {
+      // While it lasts, the count may only have yet to come.
+      if (!incident.end && !incident.costs.contains(output))
+        incident.possible_costs[output] = {stoppage.frames_in(stoppage.within({ShowTime::min(), back})),
+                                           true};
+      continue;
+    }
     for (const Span& span : starts) stoppage.spans.push_back({std::min(span.start, back), span.end});
     const Duration stopped = stoppage.within({ShowTime::min(), ShowTime::max()});
     Cost& cost = incident.costs[output];

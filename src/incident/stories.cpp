@@ -250,7 +250,7 @@ class Detective {
 };
 
 /// A gateway cannot tell a longer route from a queue, and a queue makes a path poor. So either may be the
-/// cause.
+/// cause. So may a path that is down, whose load the others must take.
 std::vector<const Episode*> rivals_of(const Episodes& episodes, const Story& story) {
   std::set<const Episode*> rivals;
   for (const Episode* cause : story.causes) {
@@ -260,7 +260,9 @@ std::vector<const Episode*> rivals_of(const Episodes& episodes, const Story& sto
       for (int path = 1; path <= kMaxPaths; ++path) {
         const Episode like{kPath, {sites.begin(), sites.end()}, std::to_string(path)};
         for (const Episode& rival : episodes.during(like, cause->start, cause->end)) {
-          if (std::ranges::any_of(rival.facts, [](const FactPtr& own) { return own->kind == "path_poor"; }))
+          if (std::ranges::any_of(rival.facts, [](const FactPtr& own) {
+                return own->kind == "path_poor" || own->kind == "path_down";
+              }))
             rivals.insert(&rival);
         }
       }
@@ -319,12 +321,15 @@ std::vector<Story> find_stories(const Episodes& episodes) {
   }
   for (auto& [set, story] : by_set) {
     story.rivals = rivals_of(episodes, story);
-    std::set<std::size_t> others;
-    for (const Episode* rival : story.rivals)
-      others.insert(together.find_set(static_cast<std::size_t>(rival - all.data())));
-    others.erase(set);
-    for (const std::size_t other : others)
-      std::ranges::copy(story.effects, std::back_inserter(by_set.at(other).disputed));
+    for (const Episode* rival : story.rivals) {
+      const std::size_t other = together.find_set(static_cast<std::size_t>(rival - all.data()));
+      if (other == set) continue;
+      std::vector<const Episode*>& disputed = by_set.at(other).disputed;
+      for (const Episode* effect : story.effects) {
+        const bool is_then = effect->start <= rival->end + kAtOnce && rival->start <= effect->end + kAtOnce;
+        if (is_then && std::ranges::count(disputed, effect) == 0) disputed.push_back(effect);
+      }
+    }
   }
   std::vector<Story> stories;
   stories.reserve(by_set.size());

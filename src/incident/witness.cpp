@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "incident/context.h"
+#include "incident/kinds.h"
 #include "incident/path_history.h"
 #include "link/health.h"
 
@@ -12,6 +13,10 @@ namespace {
 /// A node that has just started has no time, peers or signals yet, and that is no incident unless it lasts.
 constexpr Duration kStartingTime = 2s;
 constexpr Duration kLongestStart = 5s;
+/// Statuses are a second apart, so after this long the node itself was stopped.
+constexpr Duration kStoppedAfter = 1500ms;
+/// By then a node that was stopped hears all that it can again.
+constexpr Duration kWakingTime = 3s;
 constexpr Duration kRepeatsHeld = 3s;
 /// The first status is taken this long after the start.
 constexpr Duration kFirstLook = 1s;
@@ -30,6 +35,12 @@ double value_of(const Status& status, std::string_view name, const Labels& label
   return found == status.metrics.end() ? 0 : found->value;
 }
 
+/// Whether it rests on not hearing from others, as a node that is stopped does not.
+bool is_against_others(const Fact& fact) {
+  const Trouble trouble = kind_of(fact.kind).trouble;
+  return trouble == Trouble::kNode || trouble == Trouble::kPath || trouble == Trouble::kSlowRouter;
+}
+
 }  // namespace
 
 std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show& show,
@@ -46,7 +57,8 @@ std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show
         starting_.insert(id);
     }
   }
-  std::vector<Fact> changes = follow_seats(time, show);
+  std::vector<Fact> changes = now_ - before_ > kStoppedAfter ? wake(time) : std::vector<Fact>{};
+  std::ranges::move(follow_seats(time, show), std::back_inserter(changes));
   for (const Alarm& alarm : status.alarms) {
     if (alarm.kind != "repeats") see(show, alarm);
   }
@@ -57,6 +69,23 @@ std::vector<Fact> Witness::follow(MonoTime now, const Timebase& time, const Show
   judge_disk(show, status);
   std::ranges::move(take_changes(time), std::back_inserter(changes));
   return changes;
+}
+
+std::vector<Fact> Witness::wake(const Timebase& time) {
+  woke_ = now_;
+  std::vector<Fact> ended;
+  std::erase_if(open_, [&](const auto& entry) {
+    const Open& open = entry.second;
+    if (!is_against_others(open.fact)) return false;
+    if (open.fact.version == 0) return true;
+    Fact& fact = ended.emplace_back(open.fact);
+    ++fact.version;
+    fact.start = time.show(open.start);
+    fact.end = time.show(open.end);
+    fact.stands = false;
+    return true;
+  });
+  return ended;
 }
 
 std::vector<Fact> Witness::follow_seats(const Timebase& time, const Show& show) {
@@ -95,6 +124,10 @@ Witness::Open& Witness::see(const Show& show, const Alarm& alarm, Duration held)
                  .about = alarm.about};
     open.fact.context = context_of(show, self, open.fact);
     open.start = now_ - alarm.age;
+    if (open.start <= woke_ && is_against_others(open.fact)) {
+      open.start = woke_;
+      open.counts_from = woke_ + kWakingTime;
+    }
   }
   open.fact.text = alarm.text;
   open.end = now_;
@@ -231,9 +264,10 @@ std::vector<Fact> Witness::take_changes(const Timebase& time) {
   for (auto at = open_.begin(); at != open_.end();) {
     Open& open = at->second;
     const bool stands = open.fact.stands = now_ < open.expires;
-    const bool counts = open.start - *started_ >= kStartingTime || open.end - *started_ >= kLongestStart ||
-                        open.fact.frames > 0 || open.fact.id.number == kFirstFact ||
-                        open.fact.kind == kOutputStarting;
+    const bool is_past_start =
+        open.start - *started_ >= kStartingTime || open.end - *started_ >= kLongestStart;
+    const bool counts = (is_past_start && open.end >= open.counts_from) || open.fact.frames > 0 ||
+                        open.fact.id.number == kFirstFact || open.fact.kind == kOutputStarting;
     if (counts && (open.has_changed || !stands || beat(open.fact.end) != beat(time.show(now_)))) report(open);
     if (counts && !stands && !time.locked && misdated_.size() < kMaxMisdated) misdated_.push_back(open);
     at = stands ? std::next(at) : open_.erase(at);

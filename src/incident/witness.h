@@ -31,6 +31,7 @@ class Witness {
     MonoTime end;
     MonoTime expires;  ///< It is over at the first status from then on that lacks it.
     bool has_changed = true;
+    MonoTime counts_from = MonoTime::min();  ///< It is left out unless it lasts until then.
   };
   struct PathTrend {
     LossWatch probes_in;
@@ -41,6 +42,8 @@ class Witness {
   /// What a router's outage puts at risk changes with the seats, so it goes on as a new fact. Returns the
   /// old.
   std::vector<Fact> follow_seats(const Timebase& time, const Show& show);
+  /// Ends what it had said of others when it was stopped. Returns those facts.
+  std::vector<Fact> wake(const Timebase& time);
   Open& see(const Show& show, const Alarm& alarm, Duration held = {});
   void time_first_pictures(const Show& show, const Status& status);
   void count_repeats(const Show& show, const Status& status);
@@ -54,6 +57,7 @@ class Witness {
   std::optional<MonoTime> started_;
   MonoTime now_;
   MonoTime before_;  ///< When the last status was taken.
+  MonoTime woke_ = MonoTime::min();
   std::map<Key, Open> open_;
   std::vector<Open> misdated_;  ///< Ended before the clock locked.
   std::uint32_t lock_ = 0;

@@ -204,7 +204,13 @@ class Writer {
       incident_.cause =
           fmt::format("At least one path to {} seems full, and the outputs were not spared. Seen by {}.",
                       fact_.subject, witnesses_of(causes_));
-    if (story_.rivals.empty()) return;
+    const auto has_rival = [&](std::string_view kind) {
+      return std::ranges::any_of(story_.rivals, [&](const Episode* rival) {
+        return std::ranges::count(rival->facts, kind, &Fact::kind) > 0;
+      });
+    };
+    if (has_rival("path_down")) incident_.cause += " A path was down meanwhile, which left less room.";
+    if (!has_rival("path_poor")) return;
     incident_.title += " (or slow ones)";
     incident_.cause +=
         " A path was slow or lossy meanwhile, and a gateway cannot tell a longer route from a queue.";
@@ -213,9 +219,12 @@ class Writer {
 
   void write_doubts() {
     if (incident_.possible_costs.empty()) return;
-    incident_.cause += story_.disputed.empty()
-                           ? " Both twins were held up within a second, and may have skipped the same frames."
-                           : " It may be behind the cost that is told under the venue's full paths.";
+    if (!story_.disputed.empty()) {
+      incident_.cause += " It may be behind the cost that is told under the venue's full paths.";
+    } else if (std::ranges::any_of(incident_.facts,
+                                   [](const FactPtr& fact) { return is_covered_stall(*fact); })) {
+      incident_.cause += " Both twins were held up within a second, and may have skipped the same frames.";
+    }
   }
 
   /// Whether a node that is missed was running meanwhile, and missed the others in turn.
@@ -279,7 +288,7 @@ class Writer {
         incident_.remedy.insert(0, "Both twins are down, so cut away from the venue's cameras. ");
       if (role == Role::kRouter && is_needed) {
         incident_.remedy +=
-            incident_.stops_a_production
+            lacks_routers_
                 ? " A router that has restarted waits for both others, so start every one that is down."
                 : " Stop no other router of the same productions meanwhile.";
       }
@@ -326,10 +335,13 @@ class Writer {
     const int left = episodes_.working(team, time);
     if (role == Role::kRouter) {
       if (!incident_.productions.contains(team.production)) return;
-      if (spares < 0) incident_.stops_a_production = true;
+      const bool is_stopped = spares < 0 && episodes_.is_stop_proven(team, time);
+      lacks_routers_ = lacks_routers_ || spares < 0;
+      incident_.stops_a_production = incident_.stops_a_production || is_stopped;
       const bool has_standby = episodes_.working({.members = team.standbys}, time) > 0;
       protect(fmt::format("{}: {} of 3 routers left, {}.", team.production, left,
-                          spares < 0    ? "too few to stay on air"
+                          is_stopped    ? "too few to stay on air"
+                          : spares < 0  ? "but no receiver has told of a loss"
                           : has_standby ? "until a spare takes the seat"
                                         : "and no spare"),
               true);
@@ -418,6 +430,7 @@ class Writer {
   std::set<std::string> things_;
   const Fact& fact_;
   const Kind& kind_;
+  bool lacks_routers_ = false;
 };
 
 }  // namespace

@@ -89,10 +89,11 @@ TEST_F(OneFault, AHubThatWakesIsNotALostLinkThoughOnlyOneSiteMissedItsReceiver) 
   part(all_but(kLondon), {"london/r1", "london/r2", "london/r3"}, 10, 30);
   const Id far = show->outputs.at(id_of("world/out1")).replicas.at(1);
   part({show->name_of(far)}, {"london/receiver"}, 10, 30);
+  for (const char* output : {"world/out1", "world/out2", "world/out3"}) repeat(output, "skipped", 10, 30);
   const Incident incident = only(100);
   EXPECT_EQ(incident.title, "All routers down: london (or cut off)");
   EXPECT_EQ(incident.severity, Severity::kOnAir);
-  EXPECT_EQ(cost_in_words(incident), "about 3000 frames on 3 outputs");
+  EXPECT_EQ(cost_in_words(incident), "3000 frames on 3 outputs");
 }
 
 TEST_F(OneFault, AHubThatHearsOnlyItselfSaysThatItIsCutOffAndNotThatAllElseIsDown) {
@@ -285,6 +286,8 @@ TEST_F(OneFault, ALostLinkThatHitsNoOutputCallsForNoCut) {
 TEST_F(TwoFaults, FramesAreLostOnlyFromWhenTheLastSpareGoes) {
   kill({"london/r1"}, 10, 30);
   miss(all_but({"london/r1", "london/r2"}), {"london/r2"}, 14, 30);
+  EXPECT_EQ(cost_in_words(only(20)), "perhaps about 900 frames on 3 outputs");
+  crash({"london/receiver"}, 14, 30);
   EXPECT_EQ(cost_in_words(only(60)), "about 2400 frames on 3 outputs");
 }
 
@@ -513,9 +516,10 @@ TEST_F(TwoFaults, AQueryGetsItsTimeItsProductionsAndTheLatest) {
   kill({"v1"}, 10, 20);
   kill({"v2"}, 40, 50);
   kill({"london/r1", "london/r2"}, 70, 80);
+  for (const char* output : {"world/out1", "news/out1"}) repeat(output, "silent", 70, 80);
   const IncidentQuery news{.productions = std::set<std::string>{"news"}};
   EXPECT_THAT(titles(100, news), ElementsAre("Routers down: london/r1 and london/r2", "Venue down: v2"));
-  EXPECT_EQ(cost_in_words(at(100, news)[0]), "about 500 frames on 1 output");
+  EXPECT_EQ(cost_in_words(at(100, news)[0]), "500 frames on 1 output");
   EXPECT_THAT(at(100, news)[0].protection, ElementsAre(HasSubstr("news")));
   EXPECT_THAT(titles(100, {kDawn + 30s, kDawn + 60s}), ElementsAre("Venue down: v2"));
   const IncidentList latest = Incidents(facts_at(100), kDawn + 100s).find({.most = 2});

@@ -69,6 +69,16 @@ class Scene : public testing::Test {
     }
   }
 
+  /// They say nothing from the second `from`, and wake at `to` to find that nobody has answered them since.
+  void freeze(const Names& nodes, int from, int to) {
+    miss(all_but(nodes), nodes, from, to);
+    for (const std::string& node : nodes) {
+      freezes_[node] = {from, to};
+      for (const std::string& other : all_but(nodes))
+        raise(node, to, to + 1, {"peer_down", other, "It is down.", "", (to - from) * 1s});
+    }
+  }
+
   /// From the start of a receiver that has crashed, which is a second before it first says anything.
   Duration first_picture_after{};
 
@@ -79,6 +89,9 @@ class Scene : public testing::Test {
       const auto [died, back] = crashes_.contains(node) ? crashes_.at(node) : std::pair(-1, -1);
       for (int second = 0; second <= last; ++second) {
         if (second >= died && second < back) continue;
+        if (const auto* frozen = lookup(freezes_, node);
+            frozen != nullptr && second >= frozen->first && second < frozen->second)
+          continue;
         if (second == back) {
           witness = Witness(id_of(node), 2, true);
           if (const NodeConfig& self = show->nodes.at(id_of(node)); self.role == Role::kRouter)
@@ -116,6 +129,7 @@ class Scene : public testing::Test {
  private:
   std::map<std::string, std::vector<std::function<void(int, Status&)>>> scripts_;
   std::map<std::string, std::pair<int, int>> crashes_;
+  std::map<std::string, std::pair<int, int>> freezes_;
 };
 
 }  // namespace framelock
