@@ -288,6 +288,7 @@ TEST_F(TwoFaults, FramesAreLostOnlyFromWhenTheLastSpareGoes) {
   miss(all_but({"london/r1", "london/r2"}), {"london/r2"}, 14, 30);
   EXPECT_EQ(cost_in_words(only(20)), "perhaps about 900 frames on 3 outputs");
   crash({"london/receiver"}, 14, 30);
+  miss({"london/r3", "madrid/desk"}, {"london/receiver"}, 14, 30);
   EXPECT_EQ(cost_in_words(only(60)), "about 2400 frames on 3 outputs");
 }
 
