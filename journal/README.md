@@ -73,6 +73,9 @@ The last column names what a later entry has replaced.
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
 | [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
 | [tagged-records](tagged-records.md) | Protobuf with the struct as its schema, and why the framing stays untagged. | |
+| [names-travel-in-the-version](names-travel-in-the-version.md) | Four wrong answers around a renaming, and the two questions behind them. | |
+| [a-sweep-is-final](a-sweep-is-final.md) | What slipped past a forced file, and a new format with no frozen rules. | |
+| [a-router-checks-its-memory](a-router-checks-its-memory.md) | Seals, a checksum before each tick, and why leaving is not enough. | |
 | [commands-expire](commands-expire.md) | One rule for every late command, in place of a memory of presses. | |
 | [long-burst](long-burst.md) | A tick that costs what is new in it, a window at each desk, and views as changes. | |
 | [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
@@ -488,7 +491,7 @@ The last column names what a later entry has replaced.
 | [returning-hub-holds-up-a-start](bug-returning-hub-holds-up-a-start.md) | A hub that ran its old schedule for seconds makes the next cold start wait for an order (open). |
 | [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [returning-routers-stop](bug-returning-routers-stop.md) | Routers that a file added again stopped at every start. |
-| [reused-number-is-unknown](bug-reused-number-is-unknown.md) | A reused number is `unknown` after any new file (open). |
+| [reused-number-is-unknown](bug-reused-number-is-unknown.md) | A reused number was `unknown` after any new file. |
 | [router-on-a-new-disk-goes-to-its-old-address](bug-router-on-a-new-disk-goes-to-its-old-address.md) | Router on a new disk goes to its old address. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [router-that-never-ran](bug-router-that-never-ran.md) | A router that never ran could not be taken out. |

@@ -12,4 +12,4 @@
 
 **Cost.** Nothing that was measured.
 
-**A lead that was not tried.** An operator who cancels such a booking, within a delay after the forced file, may leave the output on the removed camera too. `camera_removed` would stand.
+**A lead that [proved true](a-sweep-is-final.md).** An operator who cancels such a booking, within a delay after the forced file, may leave the output on the removed camera too. `camera_removed` would stand.

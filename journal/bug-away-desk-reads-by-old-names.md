@@ -12,6 +12,6 @@
 
 **Cost.** A take of a swapped name is refused if it is pressed between the apply and its own desk's reload. So is a panel's take of that source.
 
-**Left.** A router keeps the renamings in memory. One that has started since the swap still obeys a fresh take from such a desk, which the case shows with `--fresh --restart`. To refuse every command of a version that the router never had would silence a desk that cannot take up a new file. The renamings could travel in the version instead. That was not tried.
+**Left.** A router keeps the renamings in memory. One that has started since the swap still obeys a fresh take from such a desk, which the case shows with `--fresh --restart`. To refuse every command of a version that the router never had would silence a desk that cannot take up a new file. The renamings could travel in the version instead. [They now do](names-travel-in-the-version.md).
 
 **A wrong guess.** A first draft allowed clients a second to learn of the file, as a desk does. The find's take comes within that second.

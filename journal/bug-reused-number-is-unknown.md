@@ -1,4 +1,4 @@
-# A reused number is `unknown` after any new file (open)
+# A reused number is `unknown` after any new file
 
 **Found by** the test of the fixes, in its record under load. It is a regression, from [the mend of swapped names](bug-away-desk-reads-by-old-names.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Routers doubt every command of an older version, since another desk may have read its first try by other names.
 
-**Why it is open.** To doubt only after a renaming, routers would need the old names, which they forget at a restart. No fix was built. The mend stays, since `refused` of a take that had aired was worse.
+**Why it stayed open.** To doubt only after a renaming, routers would need the old names, which they forget at a restart. No fix was built. The mend stays, since `refused` of a take that had aired was worse.
 
-**Test.** The case `reused_number_is_unknown_as_a_file_arrives`, which is expected to fail.
+**Test.** The case `reused_number_is_unknown_as_a_file_arrives`, which now comes out right: [a retry is known by its words](names-travel-in-the-version.md).

@@ -23,7 +23,6 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 | `congested` [clears under a queue that never drains](queues-that-stand.md) | It stood for 44 s in eight scenes with the routers' ports limited |
 | In `768-flows` on a quiet host, one camera lost 37 to 240 frames from the drill's start | [Seen three times](what-the-bug-round-cost.md), two of them in 4.0.0. Not traced |
 | In `kestrel`, one frame was never handed on, and no stall excused it | [Seen once](what-the-bug-round-cost.md). Not traced |
-| One lost frame among quick applies, with no fault: `framelock simulate changes --seed 7103024` | Not traced |
 | `schedule_forked` that does not clear, after four empty disks and three orders: `framelock simulate changes --seed 7103198` | Not traced |
 | Under load and faults, six kills or power cuts had no incident, and one frame of sound was missing | Seen in eleven live runs. Not traced |
 | 14 frames were lost after a forced move, under load and faults | Seen once. It may be [the move beside a dead router](bug-a-move-with-a-dead-router.md) |
@@ -45,5 +44,3 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 - Two `reload`s that are sent straight to one restarting node may merge, so that one gets no answer.
 - A gateway that was down for the whole life of its twin would take that twin's NMOS connections.
 - NMOS requests that overlap at two twins may be made in either order.
-- A desk that was cut off through a swap of names, and the swap back, may read a command by the wrong names.
-- [A cancel just after a forced file](bug-a-forced-file-leaves-an-output-frozen.md) may leave an output on the removed camera.

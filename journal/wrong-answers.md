@@ -6,7 +6,7 @@ A **limit** is a case in which that is impossible, or would take a sound show of
 
 | # | class | issue | fate | test |
 | --- | --- | --- | --- | --- |
-| 26 | P | A router with bad memory airs a wrong cut | [Mended at receivers](#a-router-that-differs). With the other replica out too, it is a limit. | `TwoReplicas.*`; `Divergence.KnownBug*` |
+| 26 | P | A router with bad memory airs a wrong cut | [Mended at receivers](#a-router-that-differs). Memory is now [checked](a-router-checks-its-memory.md). A wrong computation with the other replica out is a limit. | `TwoReplicas.*`; `Divergence.KnownBug*` |
 | 27 | P | A cut airs while all disks hang | [Limit](bug-aired-cut-on-hung-disks.md). It is never acknowledged. | `AsRunLog.KnownBug*`, `aired_cut_is_not_in_the_log` |
 | 33 | P | An undated take airs late | [Limit](commands-expire.md#what-cannot-be-helped). | `stale-takes.test.js`, `fresh_take_refused_with_an_old_one` |
 | 34, 35, 39 | W | Held-up commands change places, air late or undo newer ones | [Mended](commands-expire.md). | `Expiry.*`, `Overtaking.*`, `SlowRate.*` |

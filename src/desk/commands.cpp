@@ -191,7 +191,9 @@ Command DeskCommands::make_command(MonoTime now, Press press, const CommandKey& 
           .patience = times.patience,
           .may_be_misread = press.may_be_misread,
           .version = press.version.value_or(node_.show().version),
-          .only_own = press.only_own};
+          .only_own = press.only_own,
+          .words = press.words,
+          .turnover = press.turnover};
 }
 
 void DeskCommands::add_those_waited_for(std::set<std::uint64_t>& turns) {

@@ -42,6 +42,8 @@ struct Press {
   bool only_own = false;                 ///< Likewise.
   bool only_asks = false;                ///< It may get the answer to an earlier try, but must not be obeyed.
   std::optional<std::uint64_t> version;  ///< Of the show that read it. By default, the present one.
+  std::uint32_t words = 0;               ///< As in Command.
+  std::optional<std::uint64_t> turnover;  ///< Likewise.
 };
 
 /// Why this show cannot do what is asked, naming the place and the cause. Any thread may call it.

@@ -260,7 +260,8 @@ struct Step {
             staying.push_back(held_sound(before, level));
         }
         const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
-        if (cut->first < std::max(unleased, first_warm_frame(state, judged, staying)))
+        if (cut->first <= output.relied_on ||
+            cut->first < std::max(unleased, first_warm_frame(state, judged, staying)))
           return Reason::kTooLate;
         booked.emplace_back(id, cut->first);
       }

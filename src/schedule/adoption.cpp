@@ -10,8 +10,9 @@ namespace {
 /// A take can do without a follower that only went along.
 void note_loss(const Cuts::value_type& lost, TakeNames& broken) {
   const auto& [frame, cut] = lost;
-  if (cut.with_leader != WithLeader::kWholly && !cut.fallback && cut.id.sender != kShowFileOperator)
-    broken.insert(cut.name_at(frame));
+  if (cut.fallback || cut.id.sender == kShowFileOperator) return;
+  if (cut.with_leader != WithLeader::kWholly) broken.insert(cut.name_at(frame));
+  if (cut.parting && !cut.parting->was_copy) broken.insert(cut.reviewed_name_at(frame));
 }
 
 /// Takes sources off one output's levels. What has aired, or may have, stays as it was.
@@ -44,13 +45,14 @@ class Sweep {
     }
   }
 
-  void cut_away(std::uint64_t version, FrameNumber frame) {
+  void cut_away(const Adoption& adoption, FrameNumber frame) {
     while (output_.cuts.contains(frame)) ++frame;
+    if (adoption.is_final) output_.relied_on = std::max(output_.relied_on, frame - 1);
     const Sources replacements = replacements_in(cut_in_force(output_.cuts, frame)->second.cameras);
     if (!names_any(replacements)) return;
     const std::string name(kShowFileOperator);
-    Switch& cut =
-        output_.cuts[frame] = {.cameras = replacements, .id = {name, version}, .operator_name = name};
+    Switch& cut = output_.cuts[frame] = {
+        .cameras = replacements, .id = {name, adoption.version}, .operator_name = name};
     for (std::size_t level = 0; level < replacements.size(); ++level) {
       if (!is_named(replacements, level)) cut.kept.push_back(static_cast<Level>(level));
     }
@@ -82,7 +84,8 @@ void call_off_rest(ScheduleState& state, const TakeNames& broken) {
   for (auto& [id, output] : state.outputs) {
     for (const TakeName& take : broken) {
       const auto cut = output.cuts.find(take.frame);
-      if (cut == output.cuts.end() || cut == output.cuts.begin() || cut->second.name_at(take.frame) != take)
+      if (cut == output.cuts.end() || cut == output.cuts.begin() ||
+          (cut->second.name_at(take.frame) != take && cut->second.reviewed_name_at(take.frame) != take))
         continue;
       output.cuts.erase(cut);
       carry_forward(output, take.frame);
@@ -92,13 +95,13 @@ void call_off_rest(ScheduleState& state, const TakeNames& broken) {
 
 /// What an output is left on is known only once every salvo has been called off. The replacements arrive from
 /// `cold` on.
-void run(std::vector<Sweep>& sweeps, ScheduleState& state, FrameNumber tick, std::uint64_t version,
-         FrameNumber cold, TakeNames broken = {}) {
+void run(std::vector<Sweep>& sweeps, ScheduleState& state, FrameNumber tick, FrameNumber cold,
+         TakeNames broken = {}) {
   const FrameNumber open = first_unleased_frame(state.leases, state.rate, tick);
   for (Sweep& sweep : sweeps) sweep.cancel(open, broken);
   call_off_rest(state, broken);
   if (!broken.empty()) keep_all_in_step(state, tick);
-  for (Sweep& sweep : sweeps) sweep.cut_away(version, std::max(open, cold));
+  for (Sweep& sweep : sweeps) sweep.cut_away(state.adoption, std::max(open, cold));
 }
 
 /// A level that is added follows, in every cut so far.
@@ -155,6 +158,7 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   state.rate = adopt.rate;
   adoption.version = adopt.version;
   adoption.reviewed.reset();
+  adoption.is_final = adopt.is_final;
   adoption.objections = adopt.objections;
   const FrameNumber open = first_unleased_frame(state.leases, state.rate, tick);
   change_file(state, tick, std::max(open, adopt.cold), adopt.file);
@@ -186,7 +190,7 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   }
   for (auto& [id, output] : state.outputs) output.removals = removals_of(id);
   if (adopt.leaders) adopt_leaders(state, tick, std::max(open, adopt.cold), *adopt.leaders);
-  run(sweeps, state, tick, adopt.version, adopt.cold, std::move(broken));
+  run(sweeps, state, tick, adopt.cold, std::move(broken));
   for (const auto& [id, shape] : adopt.outputs) {
     if (!shape.initial.empty()) set_sound_levels(state.outputs.at(id), shape.sound.size());
   }
@@ -240,8 +244,12 @@ void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
       return replacement != nullptr ? *replacement : kNotNamed;
     });
   }
-  run(sweeps, state, tick, review.version, review.cold);
+  run(sweeps, state, tick, review.cold);
   keep_all_in_step(state, tick);
+  if (review.has_more) return;
+  for (auto& [id, output] : state.outputs) {
+    for (auto& [frame, cut] : output.cuts) cut.parting.reset();
+  }
 }
 
 bool names_sound(const Sources& sources, std::size_t layers) {
@@ -261,7 +269,10 @@ void restart_adoption(ScheduleState& state, FrameNumber first_tick) {
   Adoption& adoption = state.adoption;
   if (!adoption.files.empty()) adoption.files = {{0, adoption.files.rbegin()->second}};
   if (adoption.reviewed) adoption.reviewed = first_tick - 1;
-  for (auto& [id, output] : state.outputs) output.swept = std::min(output.swept, first_tick - 1);
+  for (auto& [id, output] : state.outputs) {
+    output.swept = std::min(output.swept, first_tick - 1);
+    output.relied_on = std::min(output.relied_on, first_tick - 1);
+  }
 }
 
 }  // namespace framelock

@@ -53,6 +53,9 @@ struct Adopt {
   std::optional<std::map<Id, Id>> leaders;  ///< By each follower, listed or not. Older releases gave none.
   /// By output, if files have ever removed it: how many. The schedule may have been down for those.
   std::map<Id, std::uint32_t> removals;
+  /// Neither a cancel nor a former follower undoes what this version sweeps away. In the ticks that releases
+  /// before 6.0.0 stored it reads as false, so they give what they gave.
+  bool is_final = true;
 };
 
 /// A source that an output's level has, and may no longer have.
@@ -84,6 +87,7 @@ struct Adoption {
   std::optional<FrameNumber> reviewed;  ///< The tick of this version's Review.
   std::vector<std::string> objections;  ///< Once there is one, they stay until the next version.
   std::optional<Adopt> coming;          ///< The instalments so far, of a later version.
+  bool is_final = false;                ///< As in Adopt.
 
   /// Zero before the first Adopt.
   std::uint64_t file_at(FrameNumber frame) const;

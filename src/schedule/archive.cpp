@@ -53,6 +53,7 @@ std::optional<Save> Archive::take_save(MonoTime now, const Papers& papers, const
     snapshot_bytes_ = save.snapshot.emplace(encode(*ledger)).size();
     logged_ = ledger->next;
   }
+  contents_.add(save);
   return save;
 }
 

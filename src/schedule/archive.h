@@ -22,7 +22,7 @@ inline constexpr Duration kStuckAfter = 1s;
 /// Decides what to save, one save at a time, and knows which ticks are on which disks.
 class Archive {
  public:
-  explicit Archive(const Papers& on_disk) : on_disk_(on_disk) {}
+  explicit Archive(const Stored& disk) : on_disk_(disk.papers), contents_(disk) {}
 
   /// The router has taken that place in a generation, so what was known of the disks no longer counts.
   void enter(int place);
@@ -38,6 +38,10 @@ class Archive {
   void forget(int place) { marks_[place] = kNoTick; }
 
   const Papers& on_disk() const { return on_disk_; }
+  /// What the disk holds once the last save has ended.
+  const Stored& contents() const { return contents_; }
+  bool is_saving() const { return writing_.has_value(); }
+  bool is_snapshot_due() const { return needs_snapshot_ && !writing_; }
   bool is_stuck(MonoTime now) const { return writing_ && now - writing_->began >= kStuckAfter; }
   /// Every tick before this one is on the disk of the life in that place. It is kNoTick until that has saved.
   FrameNumber saved(int place) const { return marks_[place]; }
@@ -53,6 +57,7 @@ class Archive {
 
   int self_ = 0;
   Papers on_disk_;
+  Stored contents_;
   PerMember<FrameNumber> marks_{kNoTick, kNoTick, kNoTick};
   FrameNumber saved_twice_ = kNoTick;
   std::optional<Writing> writing_;

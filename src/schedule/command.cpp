@@ -76,6 +76,19 @@ bool is_well_formed(const Command& command) {
   return true;
 }
 
+std::vector<Id> things_named_by(const Command& command) {
+  if (const auto* lock = std::get_if<Lock>(&command.action)) return {lock->output};
+  if (const auto* cancel = std::get_if<CancelAt>(&command.action); cancel != nullptr && cancel->output)
+    return {*cancel->output};
+  std::vector<Id> named;
+  for (const auto& [output, sources] : changes_of(command)) {
+    if (command.adds_follower(output)) continue;
+    named.push_back(output);
+    std::ranges::copy(named_sources(sources), std::back_inserter(named));
+  }
+  return named;
+}
+
 bool takes_preview(const Command& command) {
   const auto* take = std::get_if<Take>(&command.action);
   return take != nullptr &&

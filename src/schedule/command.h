@@ -99,8 +99,8 @@ struct Command {
   Order order;
   /// What is left of its patience when the frame `pressed` is due, plus the production's slack.
   Duration patience = kUsualPatience;
-  /// Its desk never had the show file of its press. Another command under its number may be its own first
-  /// try.
+  /// Its date may have been another frame at an earlier rate, so another command under its number may be its
+  /// own first try.
   bool may_be_misread = false;
   std::uint64_t version = 0;  ///< Of the show by which its sender has named sources and sound levels.
   /// By each output that follows one of a take's. The desk adds those to the take's changes. An unlock has
@@ -109,6 +109,12 @@ struct Command {
   std::set<Id> named_followers;  ///< Those that the client's own changes had.
   bool only_own = false;         ///< A preview that neither clears nor replaces another sender's.
   bool is_misfit = false;  ///< Its desk's show cannot do it. It asks only for the answer to an earlier try.
+  /// A hash of the client's own text, or zero. It is the same in each try, whatever a desk took its names
+  /// for.
+  std::uint32_t words = 0;
+  /// The Turnover::count of the file that read its names. Empty if it has none, or they are known to have
+  /// meant the same at the press.
+  std::optional<std::uint64_t> turnover;
 
   /// Whether the take has that output only because it follows another.
   bool adds_follower(Id output) const {
@@ -146,6 +152,8 @@ bool has_expired(const Command& command, FrameNumber tick, Rate rate, Duration l
 const Changes& changes_of(const Command& command);
 /// Those that it names. A cancel names none.
 std::vector<Id> outputs_of(const Command& command);
+/// The outputs and sources that its client named.
+std::vector<Id> things_named_by(const Command& command);
 bool takes_preview(const Command& command);
 bool is_cancel(const Command& command);
 /// What it costs to carry and to judge, in units of one output.

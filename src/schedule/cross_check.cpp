@@ -15,14 +15,8 @@ constexpr std::size_t kMostHeld = 240;
 void CrossCheck::follow(const Ledger& ledger) {
   const TickRange ticks{ledger.state.changed, ledger.next - 1};
   if (history_.empty()) began_ = ticks.last;
-  if (std::exchange(changed_, ticks.first) != ticks.first || history_.empty()) {
+  if (std::exchange(changed_, ticks.first) != ticks.first || history_.empty())
     history_.push_back({ticks, checksum_of(ledger.state)});
-  } else if (const TickRange fresh{history_.back().ticks.last + 1, ticks.last};
-             has_booking_in(ledger.state, fresh.first, fresh.last + 1)) {
-    // It may have lain in memory for hours since the state last changed.
-    if (const std::uint32_t sum = checksum_of(ledger.state); sum != checksum())
-      history_.push_back({fresh, sum});
-  }
   if (history_.size() > kMostHeld) history_.pop_front();
   history_.back().ticks.last = ticks.last;
   for (Comparison& peer : peers_) {
@@ -30,6 +24,10 @@ void CrossCheck::follow(const Ledger& ledger) {
     compare(peer, peer.waiting->first, peer.waiting->second);
     peer.waiting.reset();
   }
+}
+
+bool CrossCheck::is_intact(const ScheduleState& state) const {
+  return history_.empty() || checksum_of(state) == checksum();
 }
 
 void CrossCheck::hear(int peer, FrameNumber tick, std::uint32_t checksum) {

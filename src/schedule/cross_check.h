@@ -17,6 +17,8 @@ class CrossCheck {
   void follow(const Ledger& ledger);
   /// Of the state as it was last followed.
   std::uint32_t checksum() const { return history_.empty() ? 0 : history_.back().checksum; }
+  /// Whether the state, which has had no tick since it was last followed, still has that checksum.
+  bool is_intact(const ScheduleState& state) const;
   /// The peer's state had this checksum after `tick`.
   void hear(int peer, FrameNumber tick, std::uint32_t checksum);
   void forget(int peer) { peers_[peer] = {}; }

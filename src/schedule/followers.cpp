@@ -98,6 +98,13 @@ void drop_leaders_cuts(OutputState& follower, FrameNumber from) {
   }
 }
 
+/// Until the file's Review, the cut still goes with the take that it was part of.
+void leave_to(const ScheduleState& state, Switch& cut, Id output) {
+  if (state.adoption.is_final && !cut.parting)
+    cut.parting = {cut.left_to, cut.with_leader == WithLeader::kWholly};
+  cut.left_to = output;
+}
+
 /// A booking and the copy that a former follower kept are one again, once either output follows the other.
 void rejoin_copies(const ScheduleState& state, OutputState& follower) {
   const OutputState* leader = find_leader(state, follower, follower.leader.value_or(Id{}));
@@ -105,8 +112,9 @@ void rejoin_copies(const ScheduleState& state, OutputState& follower) {
   for (auto& [frame, cut] : follower.cuts) {
     const Switch* leaders = lookup(leader->cuts, frame);
     if (leaders == nullptr || leaders->id != cut.id || leaders->namesakes != cut.namesakes) continue;
-    if (std::exchange(cut.left_to, leaders->left_to) != leaders->left_to)
-      cut.with_leader = WithLeader::kWholly;
+    if (cut.left_to == leaders->left_to) continue;
+    leave_to(state, cut, leaders->left_to);
+    cut.with_leader = WithLeader::kWholly;
   }
 }
 
@@ -160,7 +168,7 @@ void adopt_leaders(ScheduleState& state, FrameNumber tick, FrameNumber from,
     if (std::exchange(output.leader, leader) == leader) continue;
     if (leader != Id{}) drop_leaders_cuts(output, from);
     for (auto& [frame, cut] : output.cuts) {
-      if (cut.with_leader == WithLeader::kWholly) cut.left_to = id;
+      if (cut.with_leader == WithLeader::kWholly) leave_to(state, cut, id);
       cut.with_leader = WithLeader::kNo;
       cut.borrowed.clear();
     }

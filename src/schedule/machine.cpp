@@ -74,10 +74,27 @@ bool is_recent(const ScheduleState& state, const Remembered& answer, FrameNumber
   return pressed <= answer.pressed + state.rate.frames_in(kAnswerLife);
 }
 
+/// An answer under the key's id, for a press that its own could be.
+const Remembered* find_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed,
+                              const auto& is_alike) {
+  const Remembered* found = nullptr;
+  for (auto at = state.answers.lower_bound({key.id}); at != state.answers.end() && at->first.id == key.id;
+       ++at) {
+    const auto& [other, answer] = *at;
+    if (!is_alike(other, answer)) continue;
+    // The same date is the same press, even if a new rate has since given that frame another time.
+    if (other.dated == key.dated && (key.dated != 0 || is_recent(state, answer, pressed))) return &answer;
+    // Two dates are two presses. If either try has none, nothing tells them apart.
+    if (found == nullptr && (key.dated == 0 || other.dated == 0) && is_recent(state, answer, pressed))
+      found = &answer;
+  }
+  return found;
+}
+
 Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judged) {
   const Command& command = judged.command;
   const CommandKey key = key_of(command);
-  if (const Remembered* first = first_answer(state, key, command.pressed)) return first->answer(key);
+  if (const Remembered* first = first_answer(state, key, command)) return first->answer(key);
   if (!is_well_formed(command)) return {key, Result::kRefused, Reason::kMalformed};
   if (state.answers.size() >= kMaxAnswers) forget_oldest_answers(state);
   if (command.pressed < state.remembers) return {key, Result::kUnknown, Reason::kForgotten};
@@ -95,6 +112,7 @@ Answer answer(ScheduleState& state, FrameNumber tick, const JudgedCommand& judge
   ++state.commands;
   Remembered first = reused ? Remembered{command.pressed, tick, Result::kRefused, Reason::kIdReused, tick}
                             : carry_out(state, tick, judged);
+  first.words = command.words;
   seal(first);
   state.answers[key] = first;
   fold_answer(state, key, first);
@@ -140,18 +158,15 @@ Changes changes_in(const ScheduleState& state, const Command& command) {
   return changes;
 }
 
-const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed) {
-  const Remembered* same = lookup(state.answers, key);
-  // The same date is the same press, even if a new rate has since given that frame another time.
-  if (same != nullptr && (key.dated != 0 || is_recent(state, *same, pressed))) return same;
-  // Two dates are two presses. If either try has none, nothing tells them apart.
-  for (auto found = state.answers.lower_bound({key.id, key.fingerprint});
-       found != state.answers.end() && found->first.id == key.id &&
-       found->first.fingerprint == key.fingerprint && (key.dated == 0 || found->first.dated == 0);
-       ++found) {
-    if (is_recent(state, found->second, pressed)) return &found->second;
-  }
-  return nullptr;
+const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, const Command& command) {
+  const auto says_the_same = [&](const CommandKey& /*other*/, const Remembered& answer) {
+    return command.words != 0 && answer.words == command.words;
+  };
+  const auto means_the_same = [&](const CommandKey& other, const Remembered& /*answer*/) {
+    return other.fingerprint == key.fingerprint;
+  };
+  const Remembered* first = find_answer(state, key, command.pressed, says_the_same);
+  return first != nullptr ? first : find_answer(state, key, command.pressed, means_the_same);
 }
 
 bool is_in_use(const ScheduleState& state, const CommandId& id, FrameNumber pressed) {

@@ -40,6 +40,14 @@ enum class WithLeader : std::uint8_t {
   kWholly,
 };
 
+/// How a cut stood before a file changed who follows whom. That file's Review has yet to sweep it.
+struct Parting {
+  Id left_to{};  ///< As in Switch.
+  bool was_copy = false;
+
+  bool operator==(const Parting&) const = default;
+};
+
 /// One output's part of an acknowledged take. An output's initial cameras have no sender.
 struct Switch {
   Sources cameras;  ///< What every level shows from this cut on, whether or not the take named it.
@@ -60,8 +68,13 @@ struct Switch {
   /// How many other bookings have since been given its `id`, by a sender that started its numbers again.
   std::uint32_t namesakes = 0;
   Id left_to{};  ///< An output that got it as a follower, and has kept it as a booking of its own.
+  std::optional<Parting> parting;
 
   TakeName name_at(FrameNumber frame) const { return {frame, id.sender, id.sequence, namesakes, left_to}; }
+  /// As it was at the last Review.
+  TakeName reviewed_name_at(FrameNumber frame) const {
+    return {frame, id.sender, id.sequence, namesakes, parting ? parting->left_to : left_to};
+  }
   bool is_booking() const { return exact || distant; }
   /// `sources`, on only the levels that the take named.
   Sources on_its_levels(Sources sources) const {
@@ -115,6 +128,9 @@ struct OutputState {
   /// The output that it follows, or zero. An older release's Adopt did not say, and then a command does.
   std::optional<Id> leader;
   std::uint32_t removals = 0;  ///< As in Adopt.
+  /// A new version has counted on the cuts up to this frame to take its sources off, so none can be
+  /// cancelled.
+  FrameNumber relied_on = 0;
 
   std::size_t levels() const { return cuts.begin()->second.cameras.size(); }
   std::size_t layers() const { return levels() - sound_levels; }
@@ -130,7 +146,8 @@ struct Remembered {
   Reason reason = Reason::kNone;
   FrameNumber frame = 0;
   Warnings warnings;
-  std::uint32_t seal = 0;  ///< See `is_intact` in schedule/checksum.h.
+  std::uint32_t seal = 0;   ///< See `is_intact` in schedule/checksum.h.
+  std::uint32_t words = 0;  ///< As in Command.
 
   Answer answer(const CommandKey& key) const { return {key, result, reason, frame, warnings}; }
 };
@@ -167,7 +184,7 @@ struct ScheduleState {
 bool is_well_formed(const ScheduleState& state);
 
 /// The answer to the command of which this one is a copy or a retry, or null.
-const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, FrameNumber pressed);
+const Remembered* first_answer(const ScheduleState& state, const CommandKey& key, const Command& command);
 
 /// Whether a command of that name was pressed too lately for one that is pressed then to have it too.
 bool is_in_use(const ScheduleState& state, const CommandId& id, FrameNumber pressed);

@@ -7,6 +7,8 @@ namespace {
 
 /// Past this, as while two disks hang, later ticks are answered together.
 constexpr std::size_t kMostUnanswered = 1000;
+/// Operators are shown the state too, however long it lies unchanged.
+constexpr Duration kCheckMemoryEvery = 1s;
 
 }  // namespace
 
@@ -14,7 +16,7 @@ Member::Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> rest
     : setup_(std::move(setup)),
       found_damage_(!restored),
       papers_(disk.papers),
-      archive_(disk.papers),
+      archive_(disk),
       ledger_(std::move(restored).value_or(Ledger{})),
       life_{.process = setup_.draw()} {
   if (found_damage_ || disk.is_copy) papers_.drop_tickets();
@@ -119,7 +121,8 @@ void Member::commit(MonoTime now) {
   const FrameNumber from = ledger_.next;
   const bool had_run = ledger_.has_run();
   const std::uint64_t commands_before = state().commands;
-  const CommitResult committing = slots_.commit(ledger_, &before_adoption_);
+  const CommitResult committing =
+      slots_.commit(ledger_, &before_adoption_, [this] { return check_memory(); });
   if (!committing.filled.empty()) note_commands(committing.filled.front().tick, commands_before);
   if (ledger_.next > from) committed_at_ = now;
   // From then on its tickets count, so a start must soon be able to see that.
@@ -127,7 +130,8 @@ void Member::commit(MonoTime now) {
   for (const CommittedTick& committed : committing.filled) archive_.add(committed);
   // An empty tick tells the disk that a booking has aired. A start on an earlier time would air it again.
   const FrameNumber unnoted = committing.filled.empty() ? from : committing.filled.back().tick + 1;
-  if (has_booking_in(ledger_.state, unnoted, ledger_.next)) archive_.add({.tick = ledger_.next - 1});
+  if (has_booking_in(ledger_.state, unnoted, ledger_.next) && (!committing.filled.empty() || check_memory()))
+    archive_.add({.tick = ledger_.next - 1});
   stopped_ |= committing.unreadable;
   cross_check_.follow(ledger_);
   for (const int peer : peers_of(self_)) {
@@ -158,11 +162,38 @@ void Member::note_progress() {
   if (commands > 0 && is_new) papers_.answered = {ledger_.generation, commands};
 }
 
+bool Member::check_memory() {
+  if (is_in_generation_ && !has_bad_memory()) is_state_spoiled_ = !cross_check_.is_intact(state());
+  return !has_bad_memory();
+}
+
+/// Merely to leave would not do, since a start may take the ledger that a life offers.
+void Member::restart_from_disk() {
+  Member fresh(setup_, archive_.contents());
+  fresh.counters_.memory_faults = counters_.memory_faults + 1;
+  *this = std::move(fresh);
+}
+
+/// Nothing that a turn has made from bad memory leaves it.
 Effects Member::poll(MonoTime now, const Conditions& conditions) {
+  if (!has_bad_memory() || replaced_) {
+    Effects effects = take_turn(now, conditions);
+    if (!std::ranges::all_of(effects.reports, &Buffer::empty, &Report::ledger)) check_memory();
+    if (!has_bad_memory() || replaced_) return effects;
+    if (effects.save)
+      return {.save = std::move(effects.save), .other_history = std::move(effects.other_history)};
+  }
+  if (archive_.is_saving()) return {};
+  restart_from_disk();
+  return take_turn(now, conditions);
+}
+
+Effects Member::take_turn(MonoTime now, const Conditions& conditions) {
   Effects effects;
   if (replaced_ || stopped_) return last_words(now);
   callers_.expire(now, silence());
   if (is_in_generation_ && must_leave(now, conditions)) {
+    if (!check_memory()) return effects;
     ++counters_.freezes;
     begin_life();
   }
@@ -174,6 +205,11 @@ Effects Member::poll(MonoTime now, const Conditions& conditions) {
     nomination_ = nomination(now, conditions);
     if (!awaits_founders_disks()) effects.wake = vote(now, conditions);
     if (replaced_ || stopped_) return last_words(now);
+    if (now >= next_memory_check_ || archive_.is_snapshot_due()) {
+      next_memory_check_ = now + kCheckMemoryEvery;
+      check_memory();
+    }
+    if (has_bad_memory()) return effects;
     in_dispute_ = finds_dispute(now);
     note_progress();
     if (!is_seated()) {

@@ -36,6 +36,7 @@ struct MemberCounters {
   std::uint64_t freezes = 0;         ///< It has left a generation.
   std::uint64_t ledgers_loaded = 0;  ///< To catch up, when its peers no longer had the ticks.
   std::uint64_t divergences = 0;     ///< Its state differed from both peers', so it left to fetch theirs.
+  std::uint64_t memory_faults = 0;   ///< It started again from its disk, and the other counters from zero.
 };
 
 class Member {
@@ -59,9 +60,14 @@ class Member {
   void hear_of_era(std::uint64_t era) { papers_.era = std::max(papers_.era, era); }
 
   Effects poll(MonoTime now, const Conditions& conditions);
+  /// Whether `state()` is as the last tick left it. If not, the member has left, and its next poll starts it
+  /// again from its disk, as after a crash.
+  bool check_memory();
 
   /// In a generation. Otherwise `state()` is only an offer, and nothing may be aired or answered from it.
-  bool joined() const { return is_in_generation_ && is_seated() && !replaced_ && !stopped_; }
+  bool joined() const {
+    return is_in_generation_ && is_seated() && !replaced_ && !stopped_ && !has_bad_memory();
+  }
   /// Its seat among `routers()`, if it has joined.
   int place() const { return self_; }
   /// Those that `Conditions::links` must lead to: the seated ones if it has joined, or else `wanted`.
@@ -131,6 +137,7 @@ class Member {
  private:
   Member(MemberSetup setup, const Stored& disk, std::optional<Ledger> restored);
 
+  bool has_bad_memory() const { return is_state_spoiled_ || slots_.has_broken_seal(); }
   const Seats& seats() const { return ledger_.state.seats; }
   /// It stops being so at the moment that it commits another's claim.
   bool is_seated() const { return seats()[self_].first == first_; }
@@ -146,6 +153,8 @@ class Member {
   Duration nearest_voter(MonoTime now) const;
 
   // member.cpp
+  void restart_from_disk();
+  Effects take_turn(MonoTime now, const Conditions& conditions);
   void take_note(MonoTime now, const Standing& theirs);
   void track(MonoTime now, int peer, Id node, Life life, FrameNumber first);
   void learn(MonoTime now, int peer, const Report& report);
@@ -230,6 +239,8 @@ class Member {
   Slots slots_{self_, ledger_.next};
   PerMember<Peer> peers_;
   CrossCheck cross_check_{self_};
+  bool is_state_spoiled_ = false;
+  MonoTime next_memory_check_;
   bool in_dispute_ = false;
   bool has_heard_a_vote_ = false;
   bool is_unseated_ = false;  ///< A report has shown that another life has its seat.

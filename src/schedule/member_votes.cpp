@@ -1,4 +1,5 @@
 // When a member closes, gives up and contests slots. A clock says when, and the voting range whether.
+#include "schedule/batch_seal.h"
 #include "schedule/member.h"
 #include "wire/codec.h"
 
@@ -6,6 +7,10 @@ namespace framelock::schedule {
 namespace {
 
 constexpr int kMostDoublings = 4;
+
+BatchBytes bytes_of(const CommandBatch& batch) {
+  return std::make_shared<const Buffer>(sealed(encode(batch)));
+}
 
 }  // namespace
 
@@ -71,7 +76,7 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
     CommandBatch batch = setup_.batch_for(closing);
     batch.seats.claim = next_claim(now);
     if (batch.seats.claim) claim_offered_ = closing;
-    if (!batch.empty()) slots_.close({closing, closing}, std::make_shared<const Buffer>(encode(batch)));
+    if (!batch.empty()) slots_.close({closing, closing}, bytes_of(batch));
   }
   raise_horizon(now, closing);
   slots_.close(voting_range().up_to(closing), nullptr);
@@ -91,7 +96,7 @@ void Member::raise_horizon(MonoTime now, FrameNumber closing) {
   const Duration time_to_agree = 4 * nearest_voter(now);
   const CommandBatch batch{
       .seats = {.horizon = present + reach_of(state().rate, state().lead + time_to_agree)}};
-  slots_.close({range.last, range.last}, std::make_shared<const Buffer>(encode(batch)));
+  slots_.close({range.last, range.last}, bytes_of(batch));
 }
 
 MonoTime Member::give_up(int owner, MonoTime now, const Conditions& conditions) {

@@ -1,5 +1,6 @@
 #include "schedule/slots.h"
 
+#include "schedule/batch_seal.h"
 #include "time/invariant.h"
 #include "wire/codec.h"
 
@@ -42,6 +43,11 @@ void Slots::change(int owner, TickRange ticks, Step&& step) {
   });
 }
 
+bool Slots::check_seal(const Slot& slot) {
+  has_broken_seal_ |= !has_whole_seal(*slot.batch);
+  return !has_broken_seal_;
+}
+
 void Slots::hear(int peer, const Report& report) {
   for (int owner = 0; owner < kMembers; ++owner) {
     const SlotLog& log = logs_[owner];
@@ -56,7 +62,8 @@ void Slots::hear(int peer, const Report& report) {
       change(owner, ticks, [&](Slot& slot) {
         if (run.stance.names_batch() && !slot.batch) {
           // One that it cannot read gets no vote, so a router that sends nonsense only loses its slot.
-          if (run.batch.empty() || (!run.stance.is_decided() && !decode<CommandBatch>(run.batch))) return;
+          if (!has_whole_seal(run.batch) || (!run.stance.is_decided() && !decode<CommandBatch>(run.batch)))
+            return;
           slot.batch = std::make_shared<const Buffer>(run.batch);
         }
         slot.hear(peer, run.stance);
@@ -78,7 +85,8 @@ void Slots::tell(int peer, FrameNumber first, Report& report) {
       if (run.stance.names_batch() && !theirs.names_batch() && !theirs.is_decided() &&
           batch_bytes < kMaxReportedBatchBytes / kMembers) {
         int& times = times_told_[peer][{owner, ticks.first}];
-        if (times < kTimesTold || batch_bytes + slot.batch->size() <= kFreeBatchBytes / kMembers) {
+        if ((times < kTimesTold || batch_bytes + slot.batch->size() <= kFreeBatchBytes / kMembers) &&
+            check_seal(slot)) {
           ++times;
           run.batch = *slot.batch;
           batch_bytes += run.batch.size();
@@ -128,7 +136,8 @@ void Slots::contest(TickRange ticks, bool afresh) {
   }
 }
 
-CommitResult Slots::commit(Ledger& ledger, std::optional<ScheduleState>* before_adoption) const {
+CommitResult Slots::commit(Ledger& ledger, std::optional<ScheduleState>* before_adoption,
+                           const std::function<bool()>& is_intact) {
   std::vector<CommittedTick> filled;
   for (;;) {
     CommittedTick committed{ledger.next};
@@ -140,12 +149,14 @@ CommitResult Slots::commit(Ledger& ledger, std::optional<ScheduleState>* before_
       last_alike = std::min(last_alike, logs_[owner].last_like(ledger.next));
       if (slot.stances[self_].decided != Value::kBatch) continue;
       invariant(slot.batch != nullptr, "a router that knows a slot to be filled has its batch");
+      if (!check_seal(slot)) return {std::move(filled)};
       committed.batches[owner] = *slot.batch;
       empty = false;
     }
     if (empty) {
       ledger.next = last_alike + 1;
     } else {
+      if (filled.empty() && !is_intact()) return {};
       if (!ledger.apply(committed, before_adoption)) return {std::move(filled), true};
       filled.push_back(std::move(committed));
     }

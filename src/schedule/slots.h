@@ -49,7 +49,11 @@ class Slots {
   void contest(TickRange ticks, bool afresh);
 
   /// Moves the ledger past every tick whose three slots are decided. Returns those that held a batch.
-  CommitResult commit(Ledger& ledger, std::optional<ScheduleState>* before_adoption = nullptr) const;
+  /// It asks `is_intact` about the ledger before the first of those, and stops there if it is not.
+  CommitResult commit(Ledger& ledger, std::optional<ScheduleState>* before_adoption,
+                      const std::function<bool()>& is_intact);
+  /// A batch has changed in this router's own memory. It has been neither told nor applied.
+  bool has_broken_seal() const { return has_broken_seal_; }
   /// Those from tick `first` on that have not been given up.
   void for_each_batch(FrameNumber first, const BatchVisitor& visit) const;
   /// The oldest tick that it can still tell.
@@ -58,12 +62,14 @@ class Slots {
   void trim(FrameNumber wanted, FrameNumber next);
 
  private:
+  bool check_seal(const Slot& slot);
   template <class Step>
   void change(int owner, TickRange ticks, Step&& step);
 
   int self_;
   PerMember<SlotLog> logs_;
   PerMember<bool> news_{};
+  bool has_broken_seal_ = false;
   /// For each peer, by owner and tick, the reports that have carried a batch since `repeat_batches`.
   PerMember<std::map<std::pair<int, FrameNumber>, int>> times_told_;
   PerMember<FrameNumber> gave_up_on_us_{kNoTick, kNoTick,

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "show/turnover.h"
 #include "wire/id.h"
 #include "wire/keys.h"
 
@@ -34,6 +35,7 @@ struct Pins {
   std::map<Id, Id> hubs;          ///< The home hub of each production that names none.
   std::map<Id, KeyId> departed;   ///< The nodes that files have removed, so that each can still be told so.
   std::map<Id, std::uint32_t> removals;  ///< As in Output, for each that has ever been removed.
+  Turnover turnover;
 
   bool operator==(const Pins&) const = default;
 };

@@ -21,6 +21,7 @@
 #include "show/shuffle.h"
 #include "show/sound.h"
 #include "show/timeline.h"
+#include "show/turnover.h"
 #include "time/rate.h"
 #include "wire/address.h"
 #include "wire/id.h"
@@ -286,6 +287,7 @@ struct Show {
   std::map<std::pair<Id, Id>, std::map<Path, double>> capacities;
   /// Of all that nodes must agree on. Two versions of one file have the same.
   std::uint64_t digest = 0;
+  Turnover turnover;
   /// The show that this version proposes, with the number that it would get. Null if there is none.
   std::shared_ptr<const Show> proposed;
   bool is_proposed_off_air = false;  ///< As Approval::is_off_air.

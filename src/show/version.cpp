@@ -52,7 +52,8 @@ Pins pins_of(const Draft& draft, const Pins& before) {
             .destinations = destination_numbers(show),
             .hubs = draft.default_hubs,
             .departed = before.departed,
-            .removals = before.removals};
+            .removals = before.removals,
+            .turnover = before.turnover};
   std::erase_if(pins.departed, [&](const auto& node) { return show.nodes.contains(node.first); });
   pins.additions = std::max<std::uint64_t>(before.additions, 1);
   for (const auto& [id, production] : show.productions) {
@@ -62,6 +63,16 @@ Pins pins_of(const Draft& draft, const Pins& before) {
   }
   for (const auto& [id, node] : show.nodes) pins.workers[id] = node.workers;
   return pins;
+}
+
+/// Adds what only the two files together can tell. `old` is empty if there is none that can be read.
+void count_changes(const Show& old, const Show& show, Pins& pins) {
+  if (old.nodes.empty()) return;
+  for (const auto& [id, output] : old.outputs) {
+    if (show.productions.contains(output.production) && successor_of(output, show) == nullptr)
+      ++pins.removals[id];
+  }
+  pins.turnover = turnover_after(pins.turnover, old, show);
 }
 
 /// Returns the draft too, so that the caller can find its stills.
@@ -89,6 +100,7 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
   for (const auto& [output_id, removals] : file.pins.removals) {
     if (Output* output = lookup(show.outputs, output_id)) output->removals = removals;
   }
+  show.turnover = file.pins.turnover;
   show.id = id;
   show.version = number;
   show.digest = 0;
@@ -124,10 +136,7 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
   before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());            // 4.0.0 pinned none.
   for (const auto& [id, node] : old.show.nodes) before.pins.departed[id] = node.key();  // Unless it stays.
   auto [packed, draft] = pack(read_text_file(file), file, &before, names);
-  for (const auto& [id, output] : old.show.outputs) {
-    if (draft.show.productions.contains(output.production) && successor_of(output, draft.show) == nullptr)
-      ++packed.pins.removals[id];
-  }
+  count_changes(old.show, draft.show, packed.pins);
   for (const auto& [id, still] : draft.show.stills) {
     if (still.file.empty()) continue;
     // A founding may be the upgrade of a show that has had the name.
@@ -165,7 +174,10 @@ ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowF
 }
 
 ShowFile pack_show_text(const std::string& text, const ShowFile* in_force) {
-  return pack(text, LocalSettings{}.origin, in_force, no_names).first;
+  const std::filesystem::path origin = LocalSettings{}.origin;
+  auto [packed, draft] = pack(text, origin, in_force, no_names);
+  if (in_force != nullptr) count_changes(read_if_possible(*in_force, origin).show, draft.show, packed.pins);
+  return packed;
 }
 
 ShowPtr read_show(const Version& version, const LocalSettings& local) {

@@ -1,6 +1,7 @@
 // Whatever a peer reports, a member neither crashes nor hangs.
 #include <cstdlib>
 
+#include "schedule/batch_seal.h"
 #include "schedule/member.h"
 #include "wire/codec.h"
 #include "wire/packed.h"
@@ -34,6 +35,9 @@ class Subject {
     if (current) {
       report.rate = {};
       report.standing.generation = member_.ledger().generation;
+      for (auto& log : report.logs) {
+        for (StanceRun& run : log) run.batch = run.batch.empty() ? Buffer() : sealed(run.batch);
+      }
     }
     member_.receive(now_, report.standing.place % 2 == 0 ? Id{3} : Id{2}, report);
   }

@@ -20,7 +20,7 @@ class Saving : public testing::Test {
 
   Papers papers;
   Ledger ledger;
-  Archive archive{papers};
+  Archive archive{Stored{papers}};
 };
 
 TEST_F(Saving, TheFirstTickGoesAtOnceAndItsNeighboursTogether) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "schedule/batch_seal.h"
 #include "schedule/slots.h"
 #include "wire/codec.h"
 
@@ -20,7 +21,7 @@ std::optional<std::int64_t> peers_commit(const Buffer& batch) {
       }
     }
   };
-  routers[0].close(kTick, std::make_shared<const Buffer>(batch));
+  routers[0].close(kTick, std::make_shared<const Buffer>(sealed(batch)));
   for (const int peer : {1, 2}) routers.at(peer).close(kTick, nullptr);
   exchange();
   for (const int peer : {1, 2}) routers.at(peer).give_up(0, kTick);
@@ -28,8 +29,8 @@ std::optional<std::int64_t> peers_commit(const Buffer& batch) {
   exchange();
   Ledger one;
   Ledger other;
-  routers[1].commit(one);
-  routers[2].commit(other);
+  routers[1].commit(one, nullptr, [] { return true; });
+  routers[2].commit(other, nullptr, [] { return true; });
   return one.next > 0 && other.next > 0 ? std::optional(one.state.lead / 1ms) : std::nullopt;
 }
 

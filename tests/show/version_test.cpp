@@ -62,8 +62,8 @@ TEST_F(Versions, GainNoSignedMemberWithinOneVersionOfTheWire) {
   using boost::pfr::tuple_size_v;
   EXPECT_THAT((std::vector<std::size_t>{kWireVersion, tuple_size_v<ShowFile>, tuple_size_v<Approval>,
                                         tuple_size_v<Pins>, tuple_size_v<DestinationNumber>,
-                                        tuple_size_v<Edits>, tuple_size_v<Edit>}),
-              ElementsAre(6, 7, 7, 10, 5, 2, 4));
+                                        tuple_size_v<Edits>, tuple_size_v<Edit>, tuple_size_v<Turnover>}),
+              ElementsAre(7, 7, 7, 11, 5, 2, 4, 4));
 }
 
 TEST_F(Versions, KeepWorkersUntilTheFileGivesThem) {

@@ -1,11 +1,12 @@
 #include "router/productions.h"
+#include "schedule/batch_seal.h"
 #include "schedule/report.h"
 #include "studio.h"
 
 namespace framelock::sim {
 namespace {
 
-/// A router without media, which misreads its peers' batches once it is told how.
+/// A router without media, which misreads its peers' batches once it is told how. Their seals stay whole.
 class Misreader final : public Node, CameraOutlook {
  public:
   Misreader(NodeSetup setup, schedule::Store& store)
@@ -27,7 +28,9 @@ class Misreader final : public Node, CameraOutlook {
     auto report = decode<schedule::Report>(message.body).value();
     for (auto& log : report.logs) {
       for (schedule::StanceRun& run : log) {
-        if (!run.batch.empty()) misreads(run.batch);
+        if (run.batch.empty()) continue;
+        misreads(run.batch);
+        run.batch = schedule::sealed(std::move(run.batch));
       }
     }
     productions.on_message(now, {message.from, message.topic, encode(report)});

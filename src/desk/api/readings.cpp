@@ -12,8 +12,18 @@ bool mean_the_same(const Press& one, const Press& other) {
 }
 
 Press only_asking(Press press) {
-  press.only_asks = press.may_be_misread = true;
+  press.only_asks = true;
   return press;
+}
+
+/// Of all that the client wrote but the command's name and date. Never zero.
+std::uint32_t words_of(const Grant& grant, std::string_view type, const Json& body) {
+  std::string text = grant.name + ' ' + std::string(type);
+  for (const auto& [key, value] : body.items()) {
+    if (key != "sender" && key != "sequence" && key != "pressed_frame" && key != "pressed_ms")
+      text += ' ' + key + value.dump();
+  }
+  return std::max<std::uint32_t>(XXH32(text.data(), text.size(), 0), 1);
 }
 
 class Reader {
@@ -25,13 +35,18 @@ class Reader {
   Readings dated(const Press& unread) const {
     const auto& formers = desk_.former_shows();
     std::optional<Press> retry;
+    std::optional<Press> outdated;
     for (auto at = formers.size(); at-- > 0;) {
       const Show& show = *formers[at].show;
       // A date is in frames of the present rate.
       if (show.rate != desk_.show()->rate) continue;
       std::optional<Press> press = read_if_possible(show);
       const FrameNumber last_frame = frame_at(show, formers[at].ended);
-      if (!press || *press->pressed_frame > last_frame) continue;
+      if (!press) continue;
+      if (*press->pressed_frame > last_frame) {
+        outdated = std::move(press);
+        continue;
+      }
       if (*press->pressed_frame == last_frame) {
         if (press->sequence) retry = std::move(press);
         continue;
@@ -42,15 +57,23 @@ class Reader {
       const bool was_outdated =
           has_gap || *press->pressed_frame > show.rate.frame_at(next.applied_at + kUsualPatience);
       const std::optional<Press> rival = was_outdated ? read_if_possible(next) : std::nullopt;
-      if (rival && !mean_the_same(*press, *rival)) return in_doubt({*press, *rival});
-      return has_gap && predates_the_desk(*press) ? in_doubt({*press}) : read_by(show, *std::move(press));
+      if ((rival && !mean_the_same(*press, *rival)) || (has_gap && predates_the_desk(*press)))
+        return in_doubt(*std::move(press));
+      // No later file was in force anywhere at the press.
+      if (!has_gap && *press->pressed_frame <= show.rate.frame_at(next.applied_at)) press->turnover.reset();
+      return read_by(show, *std::move(press));
     }
     try {
       return read_by(*desk_.show(), read(*desk_.show()));
     } catch (const ApiError& error) {
-      if (retry) return predates_the_desk(*retry) ? in_doubt({*retry}) : Readings{{*retry}};
+      if (retry) return predates_the_desk(*retry) ? in_doubt(*retry) : Readings{{*retry}};
+      if (!may_lack_a_name(error) || !unread.sequence) throw;
+      // Its first try may have gone to a desk that had yet to get the present file.
+      if (outdated && !predates_the_desk(unread))
+        return {{only_asking(*outdated)}, {{"reason", error.what()}}};
+      if (outdated) return in_doubt(*outdated);
       // The file that could read it may be gone. With no action, the desk calls it `unknown`.
-      if (may_lack_a_name(error) && unread.sequence && predates_the_desk(unread)) return {{unread}};
+      if (predates_the_desk(unread)) return {{unread}};
       throw;
     }
   }
@@ -62,51 +85,43 @@ class Reader {
       if (former.show->rate == desk_.show()->rate) continue;
       const std::optional<Press> before = read_if_possible(*former.show);
       if (!before || *before->pressed_frame > frame_at(*former.show, former.ended)) continue;
-      readings.presses.front().may_be_misread = true;
       readings.presses.push_back(only_asking(*before));
+      for (Press& press : readings.presses) press.may_be_misread = true;
     }
     return readings;
   }
 
   /// It is read by the present file, but may be the retry of one that an earlier file read.
   Readings undated(const Press& unread) const {
-    Readings readings;
-    std::exception_ptr refusal;
+    const auto read_by_former = [&](Duration life, const auto& is_wanted) -> std::optional<Press> {
+      for (const DeskHandle::FormerShow& former : desk_.former_shows()) {
+        if (desk_.now() >= former.ended + life) break;
+        if (auto press = read_if_possible(*former.show); press && is_wanted(*press)) return press;
+      }
+      return std::nullopt;
+    };
+    Press press;
     try {
-      readings.presses.push_back(read(*desk_.show()));
+      press = read(*desk_.show());
     } catch (const ApiError& error) {
       if (!unread.sequence || !may_lack_a_name(error)) throw;
-      refusal = std::current_exception();
-      readings.doubt = {{"reason", error.what()}};
+      const auto before = read_by_former(kAnswerLife, [](const Press& /*any*/) { return true; });
+      if (!before) throw;
+      return {{only_asking(*before)}, {{"reason", error.what()}}};
     }
-    for (const DeskHandle::FormerShow& former : desk_.former_shows()) {
-      if (desk_.now() >= former.ended + (unread.sequence ? kAnswerLife : kUsualPatience)) break;
-      const std::optional<Press> before = read_if_possible(*former.show);
-      if (!before || std::ranges::any_of(readings.presses, std::bind_front(mean_the_same, *before))) continue;
-      // It may have been pressed before that reload.
-      if (!refusal && desk_.now() < former.ended + kUsualPatience)
-        reject(type_,
-               "a reload has just given one of its names to something else; check it, and send it again");
-      readings.presses.push_back(only_asking(*before));
-      readings.presses.front().may_be_misread = true;
-    }
-    if (readings.presses.empty()) std::rethrow_exception(refusal);
-    // Its first try may have been read by a file that this desk never had.
-    const Show& show = *desk_.show();
-    readings.presses.front().may_be_misread |=
-        show.version > 1 && desk_.now() < desk_.started() + kAnswerLife &&
-        show.rate.frame_at(show.applied_at) <= frame_at(show, desk_.started()) &&
-        desk_.best_time() < show.applied_at + kAnswerLife;
-    return readings;
+    // It may have been pressed before that reload.
+    if (read_by_former(kUsualPatience, [&](const Press& before) { return !mean_the_same(before, press); }))
+      reject(type_,
+             "a reload has just given one of its names to something else; check it, and send it again");
+    return {{std::move(press)}};
   }
 
  private:
   /// A name that has gone is outside a narrow token's sight.
   static bool may_lack_a_name(const ApiError& error) { return error.status == 400 || error.status == 403; }
 
-  static Readings in_doubt(std::deque<Press> presses) {
-    std::ranges::transform(presses, presses.begin(), only_asking);
-    return {std::move(presses),
+  static Readings in_doubt(Press press) {
+    return {{only_asking(std::move(press))},
             {{"result", "unknown"},
              {"reason",
               "this desk cannot tell what its names meant at the press, since the show file has changed"}}};
@@ -114,8 +129,11 @@ class Reader {
 
   Press read(const Show& show) const {
     const std::optional<ShowTime> time = desk_.snapshot().time;
-    return read_press(show, grant_, type_, body_,
-                      time ? std::optional(show.rate.frame_at(*time)) : std::nullopt);
+    Press press = read_press(show, grant_, type_, body_,
+                             time ? std::optional(show.rate.frame_at(*time)) : std::nullopt);
+    press.words = words_of(grant_, type_, body_);
+    press.turnover = show.turnover.count;
+    return press;
   }
 
   std::optional<Press> read_if_possible(const Show& show) const try {
@@ -134,10 +152,9 @@ class Reader {
   /// It may have been pressed under a still earlier file, which this desk never had.
   Readings read_by(const Show& show, Press press) const {
     press.version = show.version;
-    if (!predates_the_desk(press)) return {{std::move(press)}};
-    if (show.version > 1 && *press.pressed_frame < show.rate.frame_at(show.applied_at))
-      return in_doubt({press});
-    press.may_be_misread = press.sequence.has_value();
+    if (predates_the_desk(press) && show.version > 1 &&
+        *press.pressed_frame < show.rate.frame_at(show.applied_at))
+      return in_doubt(std::move(press));
     return {{std::move(press)}};
   }
 

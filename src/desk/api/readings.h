@@ -8,7 +8,7 @@
 namespace framelock {
 
 struct Readings {
-  /// Only the first may be obeyed. The others are what an earlier try may have meant, by earlier files.
+  /// Only the first may be obeyed. The others are what an earlier try may have been, at earlier rates.
   std::deque<Press> presses;
   /// What to tell the client if even the first may not be obeyed, and no earlier try was answered.
   Json doubt;

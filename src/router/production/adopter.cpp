@@ -49,6 +49,13 @@ bool knows(const Show& show, Id output, const Sources& sources) {
          });
 }
 
+/// A desk that is cut off does not know that it lacks a newer file, so the routers look.
+bool may_be_misnamed(const Show& show, const Command& command) {
+  return command.turnover.value_or(show.turnover.count) < show.turnover.count &&
+         std::ranges::any_of(things_named_by(command),
+                             [&](Id thing) { return show.turnover.may_mistake(thing, *command.turnover); });
+}
+
 /// Whether a newer show than the one that judges it may be needed to understand the command.
 bool waits_for_version(const Show& show, const Command& command) {
   if (command.version <= show.version) return false;
@@ -87,7 +94,6 @@ void Adopter::on_show(MonoTime now) {
       spdlog::warn("version {} of the show was forced, though {}", show->version, loss);
   }
   overtaken_.reset();
-  if (!shows_.empty()) old_names_.add(*shows_.back(), *show);
   if (shows_.size() >= kMostShows) {
     const auto is_unadopted = [&](const ShowPtr& each) { return each->version > adoption().version; };
     const auto skipped = std::ranges::find_if(shows_, is_unadopted);
@@ -119,7 +125,10 @@ bool Adopter::are_peers_ready(MonoTime now) const {
     return is_awaited(router) && is_replica(show, production, router);
   };
   const Show* before = adoption().files.empty() ? &show : show_with(adoption().files.rbegin()->second);
-  const auto is_new = [&](Id source) { return before == nullptr || !before->flows.contains(source); };
+  const auto is_new = [&](Id source) {
+    return before == nullptr || !before->flows.contains(source) ||
+           show.turnover.is_new_since(source, before->turnover.count);
+  };
   const auto has_awaited_gateway = [&](Id id) {
     const Site& venue = show.sites.at(id);
     return std::ranges::any_of(venue.gateways, is_awaited) &&
@@ -214,7 +223,7 @@ void Adopter::judge(CommandBatch& batch) const {
       judged = batch.commands.erase(judged);
       continue;
     }
-    judged->is_leaving |= old_names_.mislead(command, *shows_.back(), id_);
+    judged->is_leaving |= may_be_misnamed(node_.show(), command);
     chill_new_sources(is_adopting ? offered_frame_ : frame_of_version(), *judged);
     judged->unknown_camera |= !fits(*show, command);
     ++judged;
@@ -233,8 +242,11 @@ void Adopter::chill_new_sources(FrameNumber frame, JudgedCommand& judged) const 
   for (auto file = files.upper_bound(member_.committed()); file != files.end(); ++file)
     shows.push_back(show_with(file->second));
   const auto is_in_all = [&](Id output, Id source) {
-    return std::ranges::all_of(
-        shows, [&](const Show* show) { return show != nullptr && knows(*show, output, {source}); });
+    return std::ranges::all_of(shows, [&](const Show* show) {
+      // The schedule may have skipped a file that removed it, and which its gateway ran.
+      return show != nullptr && knows(*show, output, {source}) &&
+             !node_.show().turnover.is_new_since(source, show->turnover.count);
+    });
   };
   for (const auto& [output, sources] : changes_of(judged.command)) {
     for (const Id source : named_sources(sources)) {

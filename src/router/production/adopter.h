@@ -4,7 +4,6 @@
 #include "catalogue/messages.h"
 #include "node/node.h"
 #include "router/cut_list.h"
-#include "router/production/old_names.h"
 #include "schedule/member.h"
 
 namespace framelock {
@@ -44,7 +43,6 @@ class Adopter {
   const schedule::Member& member_;
   Id id_;
   std::vector<ShowPtr> shows_;  ///< The node's, and before it those that the state may still name.
-  OldNames old_names_;
   /// The last state under the node's version, if the other two routers have adopted a later one.
   std::optional<ScheduleState> overtaken_;
   MonoTime behind_since_;                    ///< When it got the first of the versions that the state lacks.

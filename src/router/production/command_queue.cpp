@@ -57,7 +57,7 @@ std::optional<Remembered> outcome_of(const ScheduleProgress& schedule, const Pen
   const ScheduleState& state = schedule.state;
   const FrameNumber pressed = pending.command.pressed;
   // An answer that memory has damaged is left to the other routers.
-  if (const Remembered* first = first_answer(state, pending.key, pressed))
+  if (const Remembered* first = first_answer(state, pending.key, pending.command))
     return is_intact(*first) ? std::optional(*first) : std::nullopt;
   // `unknown` promises nothing, so it waits for no disk.
   if (pressed < state.remembers ||

@@ -106,8 +106,6 @@ void PendingCommands::ask_from(Pending& pending, FrameNumber frame) {
 std::vector<PendingCommand*> PendingCommands::line_up(MonoTime now, const Production& production) {
   std::vector<Pending*> line = queue_.line_up(progress(), node_.timebase().show(now));
   for (Pending* pending : line) {
-    // Another desk may have read its first try by the newer show.
-    pending->command.may_be_misread |= pending->command.version < node_.show().version;
     if (pending->taken_up) continue;
     pending->taken_up = now;
     holds_wanted_ = {};

@@ -129,8 +129,11 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   for (const auto& report : effects.reports) node_.send(now, report.to, Topic::kSchedule, report);
   turns_replaced_ += member_.replaced() ? 1 : 0;
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
-  if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
+  const schedule::MemberCounters& counters = member_.counters();
+  if (std::exchange(divergences_, counters.divergences) < counters.divergences)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
+  if (std::exchange(memory_faults_, counters.memory_faults) < counters.memory_faults)
+    memory_alarm_until_ = now + kMendedAlarmLasts;
   if (usher_.is_seated()) log_.follow(*production_, member_.ledger(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow(member_.take_state_before_adoption());
@@ -281,7 +284,9 @@ void ProductionMember::update_cut_list(bool standby_changed) {
   if (!standby_changed && state.changed == cut_list_changed_ && airable.last < cut_list_expires_ &&
       present + rate.frames_in(kCutsAhead) < cut_list_ends_)
     return;
-  cut_list_changed_ = state.changed;
+  // A state that has just changed was checked then. The last list was made from one that was sound.
+  if (std::exchange(cut_list_changed_, state.changed) == state.changed && !member_.check_memory())
+    return update_cut_list(false);
   cut_list_expires_ = cut_list_ends_ = kForever;
 
   std::map<Id, OutputCuts> outputs;
@@ -342,6 +347,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm(
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
+  } else if (now < memory_alarm_until_) {
+    status.alarm(
+        "schedule_diverged", name,
+        "The schedule changed by itself in this router's memory, so it left the air and started again "
+        "from its disk. Test the machine's memory.");
   }
   if (now < forked_alarm_until_) status.alarm("schedule_forked", name, forked_alarm_);
   if (usher_.is_superseded(now)) {

@@ -106,6 +106,8 @@ class ProductionMember {
   MonoTime next_lead_review_;
   std::uint64_t divergences_ = 0;
   MonoTime diverged_alarm_until_ = MonoTime::min();
+  std::uint64_t memory_faults_ = 0;
+  MonoTime memory_alarm_until_ = MonoTime::min();
   MonoTime forked_alarm_until_ = MonoTime::min();
   std::string forked_alarm_;
 

@@ -1,0 +1,137 @@
+// Files that pass names on, force a camera out or bring it back, and the commands around them.
+#include "whole_show/changes.h"
+
+namespace framelock::sim {
+namespace {
+
+/// What the second and third cameras are called.
+void rename(Studio& studio, const std::string& second, const std::string& third) {
+  const std::string text = replaced(
+      studio.cluster.engineer().first_version().file.text, R"(cameras = ["cam1","cam2","cam3","cam4"])",
+      fmt::format(R"(camera = [{{ name = "cam1" }}, {{ name = "{}", id = "cam2" }},
+                                        {{ name = "{}", id = "cam3" }}, {{ name = "cam4" }}])",
+                  second, third));
+  ASSERT_EQ(apply_text(studio, text).result, ApplyResult::kApplied);
+}
+
+/// As the API reads it, by the file that the desk has.
+Press take_of(Studio& studio, const std::string& name, std::uint64_t sequence, const std::string& hub) {
+  const Show& show = studio.desk(hub).show();
+  Press press{
+      "anna", "anna", sequence, {}, 5s, kHome, Take{{{kOutput, {lookup_named(show.cameras, name)->id}}}}};
+  press.words = static_cast<std::uint32_t>(id_of(name));
+  press.turnover = show.turnover.count;
+  return press;
+}
+
+Answer take(Studio& studio, const std::string& name, std::uint64_t sequence, const std::string& hub) {
+  return studio.submit(take_of(studio, name, sequence, hub), hub);
+}
+
+/// By its first name. A test picture's label has its present one.
+std::string cut_to(Studio& studio, const Answer& answer) {
+  if (answer.result != Result::kAck) return explain(answer.reason);
+  return studio.show->name_of(studio.view().view->outputs.at(kOutput).cuts.at(answer.frame).cameras.at(0));
+}
+
+/// The second desk keeps the first file.
+struct LaggingDesk : testing::Test {
+  LaggingDesk() {
+    studio.desk("b").set_on_version([](const VersionPtr& /*version*/) {});
+  }
+
+  Studio studio;
+};
+
+TEST_F(LaggingDesk, TakesNoSwappedNameThoughEveryRouterHasRestarted) {
+  rename(studio, "cam3", "cam2");
+  restart(studio);
+  EXPECT_EQ(take(studio, "v1/cam2", 1, "b").reason, Reason::kLeaving);
+  EXPECT_EQ(cut_to(studio, take(studio, "v1/cam4", 2, "b")), "v1/cam4");
+  EXPECT_EQ(cut_to(studio, take(studio, "v1/cam2", 3, "a")), "v1/cam3");
+}
+
+TEST_F(LaggingDesk, TakesNoNameThatWasSwappedAndSwappedBack) {
+  rename(studio, "cam3", "cam2");
+  rename(studio, "cam2", "cam3");
+  EXPECT_EQ(take(studio, "v1/cam2", 1, "b").reason, Reason::kLeaving);
+}
+
+TEST_F(LaggingDesk, TakesANameThatNothingElseHasAndWhatAPanelPicksByNumber) {
+  rename(studio, "goal", "cam3");
+  EXPECT_EQ(cut_to(studio, take(studio, "v1/cam2", 1, "b")), "v1/cam2");
+  rename(studio, "cam3", "goal");
+  EXPECT_EQ(cut_to(studio, studio.submit({"ben", "ben", {}, {}, {}, kHome, Take{to(3)}}, "b")), "v1/cam3");
+}
+
+TEST_F(LaggingDesk, AndTheOtherGiveOneAnswerAroundASwap) {
+  const Answer before = take(studio, "v1/cam2", 1, "b");
+  ASSERT_EQ(cut_to(studio, before), "v1/cam2");
+  rename(studio, "cam3", "cam2");
+  const Answer after = take(studio, "v1/cam2", 2, "a");
+  ASSERT_EQ(cut_to(studio, after), "v1/cam3");
+  for (const std::string hub : {"a", "b"}) {
+    for (const Answer& first : {before, after}) {
+      const Answer again = take(studio, "v1/cam2", first.key.id.sequence, hub);
+      EXPECT_EQ(again.result, Result::kAck) << hub;
+      EXPECT_EQ(again.frame, first.frame) << hub;
+    }
+  }
+}
+
+TEST_F(LaggingDesk, RefusesAnotherCommandUnderAUsedNumber) {
+  ASSERT_EQ(take(studio, "v1/cam2", 1, "b").result, Result::kAck);
+  ASSERT_EQ(apply_text(studio, "# A comment.\n" + text_at(studio)).result, ApplyResult::kApplied);
+  EXPECT_EQ(take(studio, "v1/cam4", 1, "b").reason, Reason::kIdReused);
+}
+
+TEST(ForcedFile, CallsOffASalvoOnTheFollowerThatItParts) {
+  Studio studio;
+  const auto with_outputs = [&](const std::string& follows) {
+    return replaced(studio.cluster.engineer().first_version().file.text, "output = [",
+                    fmt::format(R"(output = [{{ name = "other" }}, {{ name = "clean"{} }},)", follows));
+  };
+  ASSERT_EQ(apply_text(studio, with_outputs(R"(, follows = "out1")")).result, ApplyResult::kApplied);
+  Changes salvo = to(2);
+  salvo[id_of("home/other")] = {id_of("v1/cam4")};
+  const FrameNumber frame = book(studio, salvo);
+  const auto booked = [&] {
+    const Watched watched = studio.view();
+    return std::ranges::count_if(watched.view->outputs,
+                                 [&](const auto& each) { return each.second.cuts.contains(frame); });
+  };
+  ASSERT_EQ(booked(), 3);
+  apply_text(studio, without_camera(with_outputs(""), 4), Insistence::kForce);
+  EXPECT_EQ(booked(), 0);
+}
+
+TEST(ForcedFile, LetsNoCancelLeaveTheOutputOnItsCamera) {
+  std::set<Reason> outcomes;
+  for (Duration ahead = 400ms; ahead < 1600ms; ahead += 60ms) {
+    Studio studio;
+    studio.shown(studio.press(Take{to(2)}).frame);
+    const FrameNumber frame = book(studio, to(3), ahead);
+    await(studio, begin_apply(studio, without_camera(text_at(studio), 2), Insistence::kForce));
+    outcomes.insert(studio.press(CancelAt{frame}).reason);
+    EXPECT_THAT(studio.shown(frame + 50), testing::AnyOf("v1/cam1", "v1/cam3")) << to_ms(ahead);
+  }
+  EXPECT_THAT(outcomes, testing::UnorderedElementsAre(Reason::kNone, Reason::kTooLate));
+}
+
+TEST(CameraThatIsBack, HasAFrameOfItsOwnThoughTheScheduleSkippedItsRemoval) {
+  Studio studio;
+  const std::string text = text_at(studio);
+  const FrameNumber first = studio.leaving_in(0s);
+  // A replica that lags holds the removal up, and the gateway runs it meanwhile.
+  Node& replica = *studio.cluster.machine(studio.show->outputs.at(kOutput).replicas[0]).node();
+  replica.set_on_version([](const VersionPtr& /*version*/) {});
+  begin_apply(studio, without_camera(text, 4), Insistence::kForce);
+  studio.world.run_until([&] { return version_at(studio, "v1") == 2; }, 2s);
+  ASSERT_EQ(version_at(studio, "v1"), 2);
+  const ApplyAnswer back = await(studio, begin_apply(studio, text, Insistence::kForce));
+  ASSERT_EQ(back.result, ApplyResult::kApplied);
+  EXPECT_GT(back.frames.at(kHome), first);
+}
+
+}  // namespace
+}  // namespace framelock::sim
