@@ -18,6 +18,9 @@ A forced file is swept out of a schedule once, by its `Review`. Three things cou
 | Sweep again after each cancel | The state would have to keep the misfits, and the cancel would be acknowledged with frames of repeats to come. |
 | Count each source's removals, as for outputs | The list would keep every camera that a show ever had. The turnover lists only those that it has. |
 
+A sweep of twenty timings in the simulator never met the second fault: a cancel is too late anyway unless its camera can arrive sooner than the `Review` allowed for, as from a near venue when the production has a far one.
+Over seeds 7103000 to 7103299 of `changes`, 5.0.0 lost a frame in one, and this in none.
+
 The simulator's engineer had counted no removals at all, since only the reading of a file from disk did. Both now share one function.
 
 ## The format

@@ -119,6 +119,7 @@ def hunt(name: str, build: Path) -> bool:
     command, objects = compiler(build, SOURCE / "cli" if is_show else HERE / simulator)
     if "test" in mutant:
         suite, usual_source = ("whole_show", "moves_test") if is_show else ("schedule", "seats_test")
+        suite = mutant.get("suite", suite)
         original = build / f"tests/{suite}_test"
         source = mutant.get("file", usual_source)
         objects = [each for each in compiler(build, HERE / suite)[1] if source in each.name]

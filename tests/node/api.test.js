@@ -317,16 +317,22 @@ describe("the desk's API", () => {
 
   test("nor is it a mistake to a desk that has started since its press", async () => {
     const name = { sender: "late", sequence: 3, pressed_frame: await frameNow() };
-    const swapped = { ...name, sequence: 2 };
-    await show.take("world/out3", ["v1/cam1"], swapped);
+    const used = { ...name, sequence: 4 };
+    const first = await show.take("world/out3", ["v1/cam1"], used);
+    assert.equal(first.result, "ack");
     await show.stop("london/desk");
     show.start("london/desk");
     await show.live();
     assert.equal((await show.take("world/out3", ["v1/cam5"], name)).result, "unknown");
-    // To the desk, this is how a retry looks after a swap of names.
-    assert.equal((await show.take("world/out3", ["v1/cam2"], swapped)).result, "unknown");
-    const fresh = { ...name, sequence: 4, pressed_frame: (await frameNow()) + 1 };
-    assert.match((await show.take("world/out3", ["v1/cam5"], fresh)).error, /no camera/);
+    // The routers tell a retry from another command by its words.
+    assert.match((await show.take("world/out3", ["v1/cam2"], used)).reason, /already used/);
+    assert.equal((await show.take("world/out3", ["v1/cam1"], used)).frame, first.frame);
+    const fresh = { ...name, sequence: 5, pressed_frame: (await frameNow()) + 1 };
+    // Its first try may have gone to a desk that still had the camera, so the routers are asked.
+    const refusal = await show.take("world/out3", ["v1/cam5"], fresh);
+    assert.equal(refusal.result, "refused");
+    assert.match(refusal.reason, /no camera/);
+    assert.match((await show.take("world/out3", ["v1/cam6"], { ...fresh, sequence: 6 })).error, /no camera/);
   });
 
   test("a retry that is older than its socket undoes no undated command of that socket", async () => {

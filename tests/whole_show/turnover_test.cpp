@@ -105,19 +105,6 @@ TEST(ForcedFile, CallsOffASalvoOnTheFollowerThatItParts) {
   EXPECT_EQ(booked(), 0);
 }
 
-TEST(ForcedFile, LetsNoCancelLeaveTheOutputOnItsCamera) {
-  std::set<Reason> outcomes;
-  for (Duration ahead = 400ms; ahead < 1600ms; ahead += 60ms) {
-    Studio studio;
-    studio.shown(studio.press(Take{to(2)}).frame);
-    const FrameNumber frame = book(studio, to(3), ahead);
-    await(studio, begin_apply(studio, without_camera(text_at(studio), 2), Insistence::kForce));
-    outcomes.insert(studio.press(CancelAt{frame}).reason);
-    EXPECT_THAT(studio.shown(frame + 50), testing::AnyOf("v1/cam1", "v1/cam3")) << to_ms(ahead);
-  }
-  EXPECT_THAT(outcomes, testing::UnorderedElementsAre(Reason::kNone, Reason::kTooLate));
-}
-
 TEST(CameraThatIsBack, HasAFrameOfItsOwnThoughTheScheduleSkippedItsRemoval) {
   Studio studio;
   const std::string text = text_at(studio);
