@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "show/turnover.h"
 #include "wire/id.h"
 #include "wire/keys.h"
 
@@ -55,6 +56,7 @@ struct Pins {
   std::map<Id, std::uint32_t> removals;  ///< As in Output, for each that has ever been removed.
   std::map<Id, std::uint32_t> endings;   ///< As in Show.
   KeptDefaults defaults;
+  Turnover turnover;
 
   bool operator==(const Pins&) const = default;
 };
