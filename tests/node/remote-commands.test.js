@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
+import fs from "node:fs";
 import http from "node:http";
 import net from "node:net";
 import { json } from "node:stream/consumers";
@@ -104,7 +105,7 @@ function fromAnotherMachine() {
     release();
     await eventually(() => Object.keys(answers).length === 3);
     assert.equal(answers.undated.status, 400);
-    assert.match(answers.old.reason, /^too late/);
+    assert.match(JSON.stringify(answers.old), /"reason":"too late/);
     assert.equal(answers.fresh.result, "ack");
   });
 
@@ -112,12 +113,19 @@ function fromAnotherMachine() {
     const { answers, take } = await openHeldUp(context);
     const [pressed, began] = [await nowMs(), performance.now()];
     show.signal("london/desk", "SIGSTOP");
+    // Its threads stop one by one.
+    const threads = `/proc/${show.processes.get("london/desk")?.pid}/task`;
+    await eventually(() =>
+      fs
+        .readdirSync(threads)
+        .every((id) => /^State:\s+T/m.test(fs.readFileSync(`${threads}/${id}/status`, "utf8"))),
+    );
     take("old", { pressed_ms: pressed });
     await eventually(() => performance.now() - began > PATIENCE_MS + 500);
     take("fresh", { pressed_ms: pressed + Math.floor(performance.now() - began) });
     show.signal("london/desk", "SIGCONT");
     await eventually(() => Object.keys(answers).length === 2);
-    assert.match(answers.old.reason, /^too late/);
+    assert.match(JSON.stringify(answers.old), /"reason":"too late/);
     assert.equal(answers.fresh.result, "ack");
   });
 }
