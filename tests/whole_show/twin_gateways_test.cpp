@@ -352,7 +352,8 @@ TEST_P(TwinGatewaysLedByEither, TheOtherStandsByIfTheyGetDifferentStreams) {
     EXPECT_EQ(show.ports[other].numbers.size(), delivered);
     EXPECT_THAT(show.alarms(other), Contains("twins_disagree"));
 
-    show.world.run_for(1500ms);
+    // A takeover by arrival also waits out the longest delay.
+    show.world.run_for(1500ms + (has_stamps ? 0s : kMaxDelay));
     show.judge_from_now();
     show.world.run_for(2s);
     EXPECT_EQ(show.seen().repeats, 0);
