@@ -13,6 +13,7 @@
 #include "drill/run/meter.h"
 #include "drill/run/monitor.h"
 #include "drill/run/progress.h"
+#include "drill/run/shedding.h"
 #include "drill/run/stall_watch.h"
 #include "io/priority.h"
 #include "io/udp.h"
@@ -27,6 +28,7 @@ constexpr Duration kOnAirTimeout = 20s;
 /// From the last judged moment to the nodes' stop, so that all which they saw of it has been written.
 constexpr Duration kSettling = 400ms;
 constexpr int kHistoryPoints = 60;
+constexpr std::size_t kMostAlarmsShown = 8;
 
 /// A block of addresses that no other drill on this machine has, and the socket that keeps it so.
 std::pair<Addresses, UdpSocket> claim_addresses() {
@@ -77,6 +79,7 @@ class Run {
                               to_seconds(drill_.duration), drill_.seed));
     set_urgency(Urgency::kDrill);
     await_air();
+    await_carried();
     begin();
     Meter meter(cluster_, emulator_);
     play(meter);
@@ -117,8 +120,32 @@ class Run {
     }
   }
 
+  /// Carried cameras set in one by one. To shed any on the way fails the drill, which waits for them all the
+  /// same, so that the rest of its record speaks of its own events.
+  void await_carried() {
+    const ShowTime on_air = true_time();
+    std::string has_shed;
+    std::optional<Shortfall> shortfall;
+    while ((shortfall = find_shortfall(cluster_.show())) && true_time() - on_air < kOnAirTimeout) {
+      if (const auto ends = cluster_.tend(); !ends.empty()) throw std::runtime_error(ends.front());
+      if (shortfall->is_shed && has_shed.empty()) has_shed = shortfall->gateway;
+      std::this_thread::sleep_for(kStatusEvery);
+    }
+    monitor_.update();
+    const double waited_s = to_seconds(true_time() - on_air);
+    more_["carrying_s"] = more_["on_air_s"].get<double>() + waited_s;
+    if (shortfall) {
+      note(fmt::format("{} was not sending every carried camera after {:.0f} s", shortfall->gateway,
+                       waited_s));
+    } else if (!has_shed.empty()) {
+      note(fmt::format("{} shed cameras as the show came up, and all were back {:.1f} s later", has_shed,
+                       waited_s));
+    }
+  }
+
   void begin() {
     const ShowTime start = true_time();
+    zero_in_logs_ = std::chrono::system_clock::now();
     emulator_.start(start);
     terms_ = Terms::of(drill_, {start, kEndOfTime});
     Lineup last = staging_.opening();
@@ -227,7 +254,13 @@ class Run {
     judge_costs(terms_, costs_, outcome_.verdict);
     // All that they say of a drill that passed is in frames.csv, and an hour of them is gigabytes.
     if (outcome_.passed()) std::filesystem::remove_all(folder_.records());
+    const std::vector<std::string> alarms = shedding_alarms(*show_, folder_, zero_in_logs_);
+    more_["shedding"] = alarms;
     write_record(folder_.top(), *show_, terms_, record_, outcome_, more_);
+    if (!outcome_.passed()) {
+      for (const std::string& alarm : std::span(alarms).first(std::min(alarms.size(), kMostAlarmsShown)))
+        progress_.say(alarm);
+    }
     progress_.say(fmt::format("\n{}{}\n{}: {}. The record is in {}", describe(outcome_, record_),
                               describe_costs(more_), drill_.name, outcome_.passed() ? "PASSED" : "FAILED",
                               folder_.top().string()));
@@ -254,6 +287,7 @@ class Run {
   Progress progress_;
   std::multimap<Duration, std::function<void()>> agenda_;
 
+  std::chrono::system_clock::time_point zero_in_logs_;
   Terms terms_;
   Record record_;
   Costs costs_;
