@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace framelock {
 
@@ -53,12 +54,22 @@ void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
         now = clock_.now();
       } while (due <= now && now < turn_ends);
       if (now - running_since_ > kLongestRun) {
-        std::this_thread::yield();
+        give_way();
         running_since_ = now = clock_.now();
       }
       wait(now, due);
     }
   });
+}
+
+void Loop::set_urgency(Urgency urgency) {
+  is_above_workers_ = framelock::set_urgency(urgency) && urgency == Urgency::kControl;
+  has_stepped_down_ = false;
+}
+
+void Loop::give_way() {
+  if (std::exchange(is_above_workers_, false)) has_stepped_down_ = framelock::set_urgency(Urgency::kRouting);
+  std::this_thread::yield();
 }
 
 void Loop::stop() {
@@ -90,7 +101,10 @@ void Loop::wait(MonoTime now, MonoTime due) {
     std::this_thread::sleep_for(sleep_scale_.timeout(std::min(held_until_, due) - now));
   int count = look(due - clock_.now());
   woke_ = clock_.now();
-  if (woke_ - now >= kShortestRest) running_since_ = woke_;
+  if (woke_ - now >= kShortestRest) {
+    running_since_ = woke_;
+    if (has_stepped_down_) set_urgency(Urgency::kControl);
+  }
   for (; count > 0; count = look(0s)) {
     for (int i = 0; i < count; ++i) (*static_cast<std::function<void()>*>(events[i].data.ptr))();
     if (clock_.now() >= woke_ + kTurn) break;

@@ -9,6 +9,7 @@
 #include "io/crystal_clock.h"
 #include "io/descriptor.h"
 #include "io/platform.h"
+#include "io/priority.h"
 
 namespace framelock {
 
@@ -26,6 +27,9 @@ class Loop {
   void start(std::string name, std::function<MonoTime(MonoTime now)> poll);
   /// Until then, only the time that `poll` returned ends a sleep. For the loop's own thread.
   void hold_until(MonoTime time) { held_until_ = time; }
+  /// For the loop's own thread. Urgency::kControl holds only while it finds rest, so it cannot starve
+  /// workers.
+  void set_urgency(Urgency urgency);
   /// Waits for the thread to end.
   void stop();
   /// Any thread may call this.
@@ -37,6 +41,7 @@ class Loop {
 
  private:
   void wait(MonoTime now, MonoTime due);
+  void give_way();
 
   const Platform& clock_;
   SleepScale sleep_scale_;
@@ -45,6 +50,8 @@ class Loop {
   MonoTime woke_;
   std::atomic<Duration> busy_time_{};
   bool is_drained_ = true;
+  bool is_above_workers_ = false;
+  bool has_stepped_down_ = false;
   Descriptor epoll_;
   Descriptor bell_;
   std::deque<std::function<void()>> handlers_;

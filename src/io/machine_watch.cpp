@@ -90,7 +90,7 @@ MachineWatch::MachineWatch(NodeConfig node)
   if (!is_real_time_) {
     spdlog::warn(
         "It has no right to real-time priority, so other programs may make its frames late. Give it "
-        "CAP_SYS_NICE, or an `rtprio` limit of 2.");
+        "CAP_SYS_NICE, or an `rtprio` limit of 3.");
   }
   thread_.post([this] { look(); });
   thread_.every(1s, [this] { look(); });

@@ -27,6 +27,7 @@ class ProcessHost final : public Host {
   std::uint64_t random() override;
   Duration cpu_time(int thread) const override { return threads_.at(thread)->cpu_time(); }
   Duration busy_time(int thread) const override { return threads_.at(thread)->busy_time(); }
+  std::uint64_t overflows(int thread) const override { return threads_.at(thread)->overflows(); }
   std::unique_ptr<Observer> make_observer(WorkerKit& kit) override;
 
  private:

@@ -36,6 +36,7 @@ class SocketPort final : public Port {
   int buffer_bytes() const;
   Duration cpu_time() const { return loop_.cpu_time(); }
   Duration busy_time() const { return loop_.busy_time(); }
+  std::uint64_t overflows() const;
   void report(Status& status) const;
 
  private:

@@ -128,6 +128,9 @@ bool Admission::cut(MonoTime now, const Scene& scene, Duration lag) {
                                         : limit_on_air(now, scene);
   if (!limit) return false;
   limit_ = std::min(*limit, limit_.value_or(*limit));
+  const auto worst = std::ranges::max_element(
+      scene.workers, {}, [](const WorkerLoad& load) { return std::pair(load.is_overloaded, load.lag); });
+  cause_ = {worst - scene.workers.begin(), *worst};
   budget_ = load_before(*limit_);
   too_much_ = sent;
   // With nothing left to shed, it is this very load that takes all of a worker's time.

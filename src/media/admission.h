@@ -13,11 +13,12 @@ namespace framelock {
 /// How one worker is coping.
 struct WorkerLoad {
   bool is_overloaded = false;  ///< As in LagWatch, now or a moment ago.
-  Duration lag{};
+  Duration lag{};              ///< Beyond what its frames could spare.
   // Since it started.
   Duration time_behind{};
   Duration cpu_time{};
-  Duration busy_time{};  ///< As in Host.
+  Duration busy_time{};    ///< As in Host.
+  bool overflows = false;  ///< Its sockets are losing packets, so it has no time to spare.
 };
 
 /// A flow that is wanted.
@@ -50,6 +51,8 @@ class Admission {
   std::optional<Rank> limit() const { return limit_; }
   /// The claims beyond the limit that are indeed not sent, the first in rank first.
   std::vector<FlowClaim> shed() const;
+  /// What the last cut was made for: the worker that was furthest behind, and its load then.
+  std::pair<std::size_t, WorkerLoad> cause() const { return cause_; }
 
  private:
   static constexpr Duration kFirstPatience = 1s;
@@ -94,6 +97,7 @@ class Admission {
   Measure measured_;
 
   // Of the last overload.
+  std::pair<std::size_t, WorkerLoad> cause_;
   MonoTime began_;
   MonoTime last_overloaded_ = kLongAgo;
   Duration air_lost_before_{};

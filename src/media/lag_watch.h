@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include "time/time.h"
@@ -26,6 +27,29 @@ class LongestWait {
   Duration current_{};
   Duration before_{};
   MonoTime turns_over_;
+};
+
+/// Whether a count of overflows keeps rising. Reading it takes system calls, so that is done seldom.
+class OverflowWatch {
+ public:
+  template <class Count>
+  bool is_overflowing(MonoTime now, const Count& count) {
+    if (now - read_ >= kBetweenReadings) {
+      const bool is_fresh = now - std::exchange(read_, now) < kLasts;
+      const std::uint64_t before = std::exchange(count_, count());
+      if (is_fresh && count_ > before) rises_until_ = now + kLasts;
+    }
+    return now < rises_until_;
+  }
+
+ private:
+  static constexpr Duration kBetweenReadings = 10ms;
+  /// A socket may be full only at the peak of each period, at the lowest rate.
+  static constexpr Duration kLasts = 60ms;
+
+  std::uint64_t count_ = 0;
+  MonoTime read_;
+  MonoTime rises_until_;
 };
 
 class LagWatch {

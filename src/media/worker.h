@@ -33,8 +33,9 @@ class MediaWorker : public Actor {
   }
   virtual MonoTime on_poll(MonoTime now) = 0;
 
-  /// For each poll of a worker whose node sheds flows: how long the work that it is doing has waited.
-  void note_lag(MonoTime now, Duration lag);
+  /// For each poll of a worker whose node sheds flows: how long the work that it is doing has waited, and
+  /// how much longer that is than its frames can spare.
+  void note_lag(MonoTime now, Duration lag, Duration excess);
 
   WorkerKit kit_;
 
@@ -45,10 +46,13 @@ class MediaWorker : public Actor {
   std::shared_ptr<const Timebase> timebase_;
   StandstillWatch standstill_watch_;
   LagWatch lag_watch_;
-  // What that has found, for the control thread.
+  LagWatch excess_watch_;
+  OverflowWatch overflow_watch_;
+  // What those have found, for the control thread.
   std::atomic<MonoTime> last_overloaded_{};
   std::atomic<Duration> last_lag_{};
   std::atomic<Duration> time_behind_{};
+  std::atomic<bool> overflows_ = false;
   MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
 };
 

@@ -28,6 +28,8 @@ class Host {
   virtual Duration cpu_time(int thread) const = 0;
   /// The time that it has spent in its turns, with all that it had to wait for in them.
   virtual Duration busy_time(int thread) const = 0;
+  /// How often its sockets have had no room for what arrived.
+  virtual std::uint64_t overflows(int thread) const = 0;
 
   /// For one media thread. It does nothing, unless a drill is watching this node (media/observer.h).
   virtual std::unique_ptr<Observer> make_observer(WorkerKit& kit) = 0;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kUsual = InterruptModerator::kUsualHoldoff;
 constexpr Duration kHurried = 250us;
+/// However long the delay, a take's frame is soon due.
+constexpr Duration kMostSpareLag = 50ms;
 
 }  // namespace
 
@@ -25,6 +27,8 @@ void WorkerHoldoff::follow(const std::vector<Need>& needs) {
   // A warm cut has only the lead, in which a wake, a fetch and its answer may each wait.
   const Duration spare = needs.empty() ? kUsual : FrameTimeline::spare_for_reading(rate_, least_slack);
   longest_ = std::clamp(spare, kUsual, schedule::kLeastLead / 5);
+  // A share, a fetch of it and the answer each wait as long.
+  spare_lag_ = std::clamp(least_slack / 3, 0ns, kMostSpareLag);
 }
 
 void WorkerHoldoff::set_time(ShowTime now) {

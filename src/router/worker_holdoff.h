@@ -14,10 +14,13 @@ class WorkerHoldoff {
   void follow(const std::vector<Need>& needs);
   void set_time(ShowTime now);
   Duration longest() const { return longest_; }
+  /// How far the worker may fall behind, and still make every needed frame in time.
+  Duration spare_lag() const { return spare_lag_; }
 
  private:
   Rate rate_;
   Duration longest_ = InterruptModerator::kUsualHoldoff;
+  Duration spare_lag_{};
   std::vector<Duration> tight_delays_;
   ShowTime next_due_;  ///< Of any frame at one of those.
 };

@@ -139,7 +139,11 @@ void Machine::Thread::wake() {
 
 void Machine::Thread::receive(Path path, Datagrams& parcel) {
   const std::size_t room = index == kControlThread ? kControlBufferBytes : kMediaBufferBytes;
-  if (!machine.node_ || waiting_bytes >= room) return;
+  if (!machine.node_) return;
+  if (waiting_bytes >= room) {
+    ++overflows;
+    return;
+  }
   waiting_bytes += parcel.bytes.size();
   waiting.push_back({machine.now(), path, std::move(parcel)});
   const Bytes bytes = waiting.back().parcel.bytes;

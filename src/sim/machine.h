@@ -82,6 +82,7 @@ class Machine final : public Host {
   std::uint64_t random() override { return Chance::bits_at(seed_, drawn_++); }
   Duration cpu_time(int thread) const override { return threads_.at(thread).cpu_time; }
   Duration busy_time(int thread) const override { return cpu_time(thread) + threads_.at(thread).time_waited; }
+  std::uint64_t overflows(int thread) const override { return threads_.at(thread).overflows; }
   std::unique_ptr<Observer> make_observer(WorkerKit& kit) override;
 
  private:
@@ -131,6 +132,7 @@ class Machine final : public Host {
     ShowTime timer = ShowTime::max();  ///< The earliest that the world holds for it.
     std::deque<Waiting> waiting;
     std::size_t waiting_bytes = 0;
+    std::uint64_t overflows = 0;
   };
 
   World& world_;
