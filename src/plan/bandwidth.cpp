@@ -5,6 +5,7 @@
 #include <functional>
 #include <set>
 
+#include "media/large_frames.h"
 #include "media/packet.h"
 #include "media/protection.h"
 #include "plan/budget.h"
@@ -312,12 +313,13 @@ class TrafficCount {
     if (!crossing.takes(own_way)) return 0;
     const auto paths = std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); });
     const std::size_t gateways = gateways_at(flow.site);
-    const double mbps = static_cast<double>(gateways) *
-                        cost_.mbps(flow.mbps, static_cast<Path>(paths),
-                                   std::min(kLeastHolders, show_.sites.at(hub).routers.size()),
-                                   gateways > 1 && !flow.is_cascaded ? Part::kEvenRows : Part::kAllRows,
-                                   crossing.calls_for_slices(show_.rate)) /
-                        static_cast<double>(paths);
+    const double mbps =
+        static_cast<double>(gateways) *
+        cost_.mbps(flow.mbps, static_cast<Path>(paths),
+                   std::min(kLeastHolders, show_.sites.at(hub).routers.size()),
+                   gateways > 1 && !flow.is_cascaded ? Part::kEvenRows : Part::kAllRows,
+                   Supply(show_.rate, flow).is_scanned() && calls_for_slices(crossing, show_.rate, flow)) /
+        static_cast<double>(paths);
     if (!conditions_.counts_bursts) return mbps;
     // Every camera's frame leaves at the same instant, and may queue only for the time that it has to spare.
     const Duration to_leave =

@@ -4,6 +4,7 @@
 
 #include "media/admission.h"
 #include "venue/backlog_gate.h"
+#include "venue/carried_starts.h"
 #include "venue/congestion_controller.h"
 #include "venue/risk_cache.h"
 #include "venue/send_order.h"
@@ -62,6 +63,7 @@ class SubscriptionTable {
     CongestionDetector detector;
     CongestionController controller;
     BacklogGate backlogs;
+    CarriedStarts starts;
     double loss = 0;
     MonoTime last_full;                    ///< When its paths or ports were last full, or it was Lean.
     std::optional<int> lanes_up;           ///< Empty while it asks for nothing.
@@ -87,6 +89,8 @@ class SubscriptionTable {
                                        std::vector<Request>& requests);
   static void hold_back(Hub& hub, const std::vector<Request>& excess, FrameNumber present,
                         FrameNumber oldest_due);
+  void start_in_turn(Hub& hub, std::vector<Request>& requests, FrameNumber present,
+                     FrameNumber oldest_due) const;
   std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
   static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests);
   int lanes_up(MonoTime now, Id site) const;
