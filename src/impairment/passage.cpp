@@ -30,6 +30,12 @@ bool Passage::keeps_order() const {
   });
 }
 
+std::size_t Passage::carry_alike(std::size_t most) {
+  const auto [out, link, in] = stages_;
+  if (out != nullptr || in != nullptr) return 0;
+  return link != nullptr ? link->carry_alike(most) : most;
+}
+
 Fate Passage::carry(std::size_t payload_bytes) {
   if (isolated_) return {Drop::kIsolated};
   Fate sum{.copies = 1, .arrivals = {now_, now_}};

@@ -28,7 +28,7 @@ class Departures {
     LinkModel* link = nullptr;  ///< Null inside a site.
     std::size_t link_number = 0;
   };
-  /// A copy of a packet that gets through.
+  /// A copy of a packet that gets through, or several in a row that share their fate.
   struct Survivor {
     MonoTime due;
     std::size_t offset = 0;  ///< In its batch.
