@@ -44,8 +44,7 @@ struct Push {
   Lane lane;
   Id placed_as{};
   std::uint8_t holder_bit = 0;  ///< The neighbour's.
-  /// The frames leave no time for a fetch, and the quickest path may just have failed.
-  bool is_from_every_path = false;
+  bool has_large_frames = false;
 };
 
 /// A frame of no more packets costs less than a turn to look for it.

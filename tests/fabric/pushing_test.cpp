@@ -91,6 +91,28 @@ TEST(Pushing, LeavesLittleToFetchAtTheEndOfAFrameThatCameInSlices) {
   EXPECT_EQ(lan.fabric.finish().repeats, 0);
 }
 
+TEST(Pushing, OfLargeFramesGoesOnFromTheMomentThatTheQuickestPathIsCut) {
+  Scene scene = scene_on("paths = 2, loss = 0");
+  scene.links = R"({ between = ["v2", "a"], paths = [1], delay_ms = 24 },
+                   { between = ["v2", "a"], paths = [2], delay_ms = 28 },
+                   { between = ["v1", "a"], delay_ms = 20 })";
+  scene.events = R"({ at_s = 0.1, do = "cut", site = "v2", paths = [1] })";
+  scene.seconds = 0.4;
+  scene.mbps = 700;
+  scene.cameras = 1;
+  scene.video = ", scan = true";
+  scene.delay_ms = 69;
+  Lan lan(scene);
+  bool is_sliced = false;
+  EXPECT_GT(lan.between(140ms, 220ms).pushed, 0.5);
+  lan.fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    is_sliced |= sender.name == "v2" && Packet::parse(batch.bytes)->header.scan != 0;
+    return true;
+  });
+  EXPECT_EQ(lan.fabric.finish().repeats, 0);
+  EXPECT_TRUE(is_sliced);
+}
+
 TEST(Pushing, CostsNoFrameWhenEveryPushIsLost) {
   Scene scene = scene_on("delay_ms = [20, 80], loss = 0.01");
   scene.delay_ms = 120;

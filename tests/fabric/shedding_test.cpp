@@ -100,7 +100,36 @@ TEST_P(Shedding, ABriefStallOfABusyMachineShedsNothing) {
   EXPECT_EQ(fabric.first_alarm("", "overloaded", 3s), "");
 }
 
+TEST_P(Shedding, BeingLateShedsNothingWhileFramesAreInTime) {
+  Scene scene = slowed(GetParam().nodes, 0, 20);
+  scene.seconds = 3;
+  scene.events =
+      fmt::format(R"({{ at_s = 0.5, for_s = 0.3, do = "slow_threads", node = "{}", extra_us = {} }})",
+                  GetParam().nodes, GetParam().too_slow_for_carried_us);
+  Fabric fabric(scene);
+  fabric.run_to(0s);
+  EXPECT_EQ(fabric.first_alarm("", "overloaded", 2s), "");
+  EXPECT_EQ(fabric.finish().repeats, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Machines, Shedding, testing::Values(Slowness{"v1", 12}, Slowness{"a", 28, 6}));
+
+TEST(LargeShow, CarriedCamerasSetInOneByOneAndNoneIsShed) {
+  Fabric fabric(
+      {.seconds = 0.4, .mbps = 300, .cameras = 10, .production = R"(survive = "router", carry = "all")"});
+  std::map<FrameNumber, int> beginning;
+  std::set<Id> begun;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    const PacketHeader header = Packet::parse(batch.bytes)->header;
+    if (sender.name == "v1" && begun.insert(header.flow).second) ++beginning[header.frame()];
+    return true;
+  });
+  EXPECT_EQ(fabric.first_alarm("", "overloaded", 0s), "");
+  EXPECT_EQ(begun.size(), 10);
+  EXPECT_GE(beginning.size(), 5);
+  EXPECT_EQ(fabric.sum("v1", "streams_starting"), 0);
+  fabric.finish();
+}
 
 TEST(SharedCores, ThreadsThatEachHaveTimeToSpareAreTooMuchForOneCore) {
   for (const int cores : {4, 1}) {

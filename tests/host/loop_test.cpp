@@ -78,5 +78,48 @@ TEST(LiveLoop, OneThatNeverRestsLetsAnEqualHaveTheCore) {
   EXPECT_GE(turns_beside_it, 20);
 }
 
+TEST(LiveLoop, AControlThreadGoesBeforeAWorkerUntilItFindsNoRest) {
+  if (!std::async(std::launch::async, [] { return set_urgency(Urgency::kDrill); }).get())
+    GTEST_SKIP() << "it needs real-time priority";
+  cpu_set_t core;
+  CPU_ZERO(&core);
+  CPU_SET(sched_getcpu(), &core);
+  const auto own_level = [] {
+    sched_param level{};
+    sched_getparam(0, &level);
+    return static_cast<Urgency>(level.sched_priority);
+  };
+  std::atomic<bool> is_busy = false;
+  std::atomic<int> turns_beside_it = 0;
+  std::promise<void> settled;
+  Loop worker;
+  worker.start("worker", [&, is_first = true](MonoTime now) mutable {
+    if (std::exchange(is_first, false)) {
+      worker.set_urgency(Urgency::kRouting);
+      sched_setaffinity(0, sizeof core, &core);
+      settled.set_value();
+    }
+    turns_beside_it += is_busy ? 1 : 0;
+    return now + 1ms;
+  });
+  settled.get_future().wait();
+  std::promise<Urgency> after_rest;
+  Loop control;
+  control.start("control", [&, until = std::optional<MonoTime>(), has_ended = false](MonoTime now) mutable {
+    if (!until) {
+      control.set_urgency(Urgency::kControl);
+      sched_setaffinity(0, sizeof core, &core);
+      until = now + 5s;
+      is_busy = true;
+    }
+    if (now < *until && turns_beside_it < 20) return now;
+    if (is_busy.exchange(false) || (own_level() != Urgency::kControl && now < *until)) return now + 1ms;
+    if (!std::exchange(has_ended, true)) after_rest.set_value(own_level());
+    return kNever;
+  });
+  EXPECT_EQ(after_rest.get_future().get(), Urgency::kControl);
+  EXPECT_GE(turns_beside_it, 20);
+}
+
 }  // namespace
 }  // namespace framelock

@@ -126,6 +126,36 @@ TEST(LinkModel, TheSeedFixesEveryDraw) {
   EXPECT_NE(first.delays_ms, Trial(plan, 1000, 1ms).delays_ms);
 }
 
+TEST(LinkModel, JudgingByTheBatchGivesEachPacketItsOwnFate) {
+  constexpr std::size_t kBatch = 44;
+  const NetworkPlan plan =
+      plan_of({.delay = 20ms, .jitter = 5ms, .loss = 0.02, .loss_burst = 4},
+              {{.kind = Kind::kLoss, .at = 100ms, .lasts = 50ms, .site = kHub.site, .share = 0.2},
+               {.kind = Kind::kJitter, .at = 200ms, .lasts = 50ms, .site = kHub.site, .extra = 9ms},
+               {.kind = Kind::kCorrupt, .at = 300ms, .lasts = 50ms, .site = kHub.site, .share = 0.1},
+               {.kind = Kind::kDuplicate, .at = 400ms, .lasts = 50ms, .site = kHub.site, .share = 0.1}});
+  std::size_t joined = 0;
+  const auto fates = [&](bool is_by_batch) {
+    NetworkModel network(plan);
+    network.start(kZero);
+    std::vector<std::tuple<int, int, MonoTime>> all;
+    for (MonoTime now = kZero; now < kZero + 500ms; now += 1ms) {
+      Passage passage =
+          network.passage(now, kVenue.node, kHub.node, 1, network.link({kVenue.site, kHub.site, 1}));
+      for (std::size_t left = kBatch; left > 0;) {
+        const Fate fate = passage.carry(kPayloadBytes);
+        const std::size_t more = is_by_batch && fate.copies == 1 ? passage.carry_alike(left - 1) : 0;
+        all.insert(all.end(), 1 + more, {fate.copies, fate.corrupt_mask, fate.arrivals[0]});
+        left -= 1 + more;
+        joined += more;
+      }
+    }
+    return all;
+  };
+  EXPECT_EQ(fates(true), fates(false));
+  EXPECT_GT(joined, 250 * kBatch);
+}
+
 TEST(LinkModel, SpikesKeepOrderAndChangeNoOtherDraw) {
   NetworkPlan plan = plan_of({.delay = 50ms, .jitter = 5ms, .loss = 0.01});
   const Trial even(plan, 200'000, 500us);

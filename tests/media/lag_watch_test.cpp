@@ -44,5 +44,21 @@ TEST_F(WatchingLag, AWorkerThatKeepsWaitingLongForACoreIsOverloaded) {
   EXPECT_TRUE(was_overloaded);
 }
 
+TEST(WatchingOverflows, OnlyThoseThatHappenWhileItWatchesCount) {
+  OverflowWatch watch;
+  std::uint64_t count = 500;
+  const auto is_overflowing_at = [&](Duration time) {
+    return watch.is_overflowing(MonoTime{1h} + time, [&] { return count; });
+  };
+  EXPECT_FALSE(is_overflowing_at(0ms));
+  EXPECT_FALSE(is_overflowing_at(20ms));
+  ++count;
+  EXPECT_TRUE(is_overflowing_at(40ms));
+  EXPECT_TRUE(is_overflowing_at(80ms));
+  EXPECT_FALSE(is_overflowing_at(120ms));
+  ++count;
+  EXPECT_FALSE(is_overflowing_at(5s));
+}
+
 }  // namespace
 }  // namespace framelock
