@@ -61,7 +61,10 @@ constexpr double kLeeway = 1.1;
 }  // namespace
 
 void Admission::update(MonoTime now, const Scene& scene) {
-  const bool is_overloaded = std::ranges::any_of(scene.workers, &WorkerLoad::is_overloaded);
+  // Slack is for passing trouble. A machine that is known to lack room would only fill it.
+  const bool is_overloaded = std::ranges::any_of(scene.workers, [&](const WorkerLoad& load) {
+    return load.is_overloaded && (limit_ || !load.is_in_time);
+  });
   claims_ = is_overloaded || limit_ ? scene.claims() : std::vector<FlowClaim>();
   std::ranges::stable_sort(claims_, {}, &FlowClaim::rank);
   // More on air leaves less for the rest, before any worker has fallen behind.
@@ -110,26 +113,26 @@ void Admission::on_overload(MonoTime now, const Scene& scene) {
   if (now < next_cut_) return;
   // A lag that only wanders falls half of the time, so it must beat its best since the cut.
   const bool is_draining = lag < lag_to_beat_;
-  if (!is_draining && !cut(now, scene, lag)) return;
+  if (!is_draining && !cut(now, scene)) return;
   next_cut_ = now + kDrainTime + (is_draining ? 0ns : scene.reaction);
   if (!is_draining) cut_is_felt_ = next_cut_;
   lag_to_beat_ = lag - kLeastGain;
 }
 
 /// Returns false if there is nothing that may go yet.
-bool Admission::cut(MonoTime now, const Scene& scene, Duration lag) {
+bool Admission::cut(MonoTime now, const Scene& scene) {
   const double sent = load_sent();
   const auto is_idle_and_sent = [](const FlowClaim& claim) {
     return claim.is_sent && claim.rank >= kFirstIdle;
   };
-  const double kept = 1 - kLeastCut - to_seconds(lag) / to_seconds(kDrainTime);
+  const auto excess = [](const WorkerLoad& load) { return load.lag - load.spared; };
+  const auto worst = std::ranges::max_element(scene.workers, {}, excess);
+  const double kept = 1 - kLeastCut - to_seconds(excess(*worst)) / to_seconds(kDrainTime);
   const std::optional<Rank> limit = std::ranges::any_of(claims_, is_idle_and_sent)
                                         ? std::max(limit_for(sent * kept), kFirstIdle)
                                         : limit_on_air(now, scene);
   if (!limit) return false;
   limit_ = std::min(*limit, limit_.value_or(*limit));
-  const auto worst = std::ranges::max_element(
-      scene.workers, {}, [](const WorkerLoad& load) { return std::pair(load.is_overloaded, load.lag); });
   cause_ = {worst - scene.workers.begin(), *worst};
   budget_ = load_before(*limit_);
   too_much_ = sent;

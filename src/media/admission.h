@@ -13,12 +13,14 @@ namespace framelock {
 /// How one worker is coping.
 struct WorkerLoad {
   bool is_overloaded = false;  ///< As in LagWatch, now or a moment ago.
-  Duration lag{};              ///< Beyond what its frames could spare.
+  Duration lag{};
   // Since it started.
   Duration time_behind{};
   Duration cpu_time{};
-  Duration busy_time{};    ///< As in Host.
-  bool overflows = false;  ///< Its sockets are losing packets, so it has no time to spare.
+  Duration busy_time{};  ///< As in Host.
+
+  Duration spared{};  ///< The part of its lag that its frames can spare. None while its sockets overflow.
+  bool is_in_time = false;  ///< It would not be overloaded, were that part left out.
 };
 
 /// A flow that is wanted.
@@ -74,7 +76,7 @@ class Admission {
 
   void begin_overload(MonoTime now, const Scene& scene);
   void on_overload(MonoTime now, const Scene& scene);
-  bool cut(MonoTime now, const Scene& scene, Duration lag);
+  bool cut(MonoTime now, const Scene& scene);
   std::optional<Rank> limit_on_air(MonoTime now, const Scene& scene);
   void on_calm(MonoTime now, const Scene& scene);
   void take_back_air(MonoTime now, const Scene& scene);

@@ -40,15 +40,15 @@ void report_overload(const Show& show, const NodeConfig& node, const Admission& 
     names[claim.rank.priority].push_back(show.name_of(claim.flow));
   if (names.empty()) return;
   const auto [worker, load] = admission.cause();
-  status.alarm("overloaded", node.name,
-               fmt::format("The workers of {} cannot keep up: worker {} was {:.0f} ms {}.{}{}{}{}", node.name,
-                           worker + 1, to_ms(load.lag),
-                           load.overflows ? "behind, and its sockets overflowed"
-                                          : "further behind than its frames could spare",
-                           sentence_for("though on air", names[Priority::kOnAir]),
-                           sentence_for("on preview", names[Priority::kPreview]),
-                           sentence_for("for consoles", names[Priority::kProxy]),
-                           sentence_for("carried", names[Priority::kCarried])));
+  status.alarm(
+      "overloaded", node.name,
+      fmt::format(
+          "The workers of {} cannot keep up: worker {} was {:.0f} ms behind, and could spare {:.0f}.{}{}{}{}",
+          node.name, worker + 1, to_ms(load.lag), to_ms(load.spared),
+          sentence_for("though on air", names[Priority::kOnAir]),
+          sentence_for("on preview", names[Priority::kPreview]),
+          sentence_for("for consoles", names[Priority::kProxy]),
+          sentence_for("carried", names[Priority::kCarried])));
 }
 
 }  // namespace framelock

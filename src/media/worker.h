@@ -50,9 +50,10 @@ class MediaWorker : public Actor {
   OverflowWatch overflow_watch_;
   // What those have found, for the control thread.
   std::atomic<MonoTime> last_overloaded_{};
+  std::atomic<MonoTime> last_out_of_time_{};
   std::atomic<Duration> last_lag_{};
+  std::atomic<Duration> last_spared_{};
   std::atomic<Duration> time_behind_{};
-  std::atomic<bool> overflows_ = false;
   MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
 };
 

@@ -64,6 +64,7 @@ class SubscriptionTable {
     CongestionController controller;
     BacklogGate backlogs;
     CarriedStarts starts;
+    bool had_time = false;  ///< When those were last set.
     double loss = 0;
     MonoTime last_full;                    ///< When its paths or ports were last full, or it was Lean.
     std::optional<int> lanes_up;           ///< Empty while it asks for nothing.
