@@ -61,9 +61,11 @@ constexpr double kLeeway = 1.1;
 }  // namespace
 
 void Admission::update(MonoTime now, const Scene& scene) {
+  if (std::exchange(air_lost_, scene.air_lost) < scene.air_lost) air_was_lost_ = now;
   // Slack is for passing trouble. A machine that is known to lack room would only fill it.
+  const bool has_slack = !limit_ && now - air_was_lost_ > kLull;
   const bool is_overloaded = std::ranges::any_of(scene.workers, [&](const WorkerLoad& load) {
-    return load.is_overloaded && (limit_ || !load.is_in_time);
+    return load.is_overloaded && !(has_slack && load.is_in_time);
   });
   claims_ = is_overloaded || limit_ ? scene.claims() : std::vector<FlowClaim>();
   std::ranges::stable_sort(claims_, {}, &FlowClaim::rank);

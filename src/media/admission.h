@@ -20,7 +20,7 @@ struct WorkerLoad {
   Duration busy_time{};  ///< As in Host.
 
   Duration spared{};  ///< The part of its lag that its frames can spare. None while its sockets overflow.
-  bool is_in_time = false;  ///< It would not be overloaded, were that part left out.
+  bool is_in_time = false;  ///< If it is overloaded, they can spare all of it.
 };
 
 /// A flow that is wanted.
@@ -97,6 +97,8 @@ class Admission {
   double budget_ = 0;
 
   Measure measured_;
+  Duration air_lost_{};
+  MonoTime air_was_lost_ = kLongAgo;
 
   // Of the last overload.
   std::pair<std::size_t, WorkerLoad> cause_;

@@ -46,7 +46,6 @@ class MediaWorker : public Actor {
   std::shared_ptr<const Timebase> timebase_;
   StandstillWatch standstill_watch_;
   LagWatch lag_watch_;
-  LagWatch excess_watch_;
   OverflowWatch overflow_watch_;
   // What those have found, for the control thread.
   std::atomic<MonoTime> last_overloaded_{};

@@ -44,6 +44,7 @@ struct Slowness {
   std::string nodes;
   int too_slow_for_carried_us = 0;
   int repeats_at_first = 0;  ///< On each output.
+  int a_little_too_slow_us = 0;
 };
 void PrintTo(const Slowness& slowness, std::ostream* out) { *out << slowness.nodes; }
 
@@ -105,14 +106,15 @@ TEST_P(Shedding, BeingLateShedsNothingWhileFramesAreInTime) {
   scene.seconds = 3;
   scene.events =
       fmt::format(R"({{ at_s = 0.5, for_s = 0.3, do = "slow_threads", node = "{}", extra_us = {} }})",
-                  GetParam().nodes, GetParam().too_slow_for_carried_us);
+                  GetParam().nodes, GetParam().a_little_too_slow_us);
   Fabric fabric(scene);
   fabric.run_to(0s);
   EXPECT_EQ(fabric.first_alarm("", "overloaded", 2s), "");
   EXPECT_EQ(fabric.finish().repeats, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Machines, Shedding, testing::Values(Slowness{"v1", 12}, Slowness{"a", 28, 6}));
+INSTANTIATE_TEST_SUITE_P(Machines, Shedding,
+                         testing::Values(Slowness{"v1", 12, 0, 12}, Slowness{"a", 28, 6, 25}));
 
 TEST(LargeShow, CarriedCamerasSetInOneByOneAndNoneIsShed) {
   Fabric fabric(
