@@ -127,9 +127,8 @@ bool Admission::cut(MonoTime now, const Scene& scene) {
   const auto is_idle_and_sent = [](const FlowClaim& claim) {
     return claim.is_sent && claim.rank >= kFirstIdle;
   };
-  const auto excess = [](const WorkerLoad& load) { return load.lag - load.spared; };
-  const auto worst = std::ranges::max_element(scene.workers, {}, excess);
-  const double kept = 1 - kLeastCut - to_seconds(excess(*worst)) / to_seconds(kDrainTime);
+  const auto worst = std::ranges::max_element(scene.workers, {}, &WorkerLoad::lag);
+  const double kept = 1 - kLeastCut - to_seconds(worst->lag) / to_seconds(kDrainTime);
   const std::optional<Rank> limit = std::ranges::any_of(claims_, is_idle_and_sent)
                                         ? std::max(limit_for(sent * kept), kFirstIdle)
                                         : limit_on_air(now, scene);
