@@ -61,7 +61,12 @@ constexpr double kLeeway = 1.1;
 }  // namespace
 
 void Admission::update(MonoTime now, const Scene& scene) {
-  const bool is_overloaded = std::ranges::any_of(scene.workers, &WorkerLoad::is_overloaded);
+  if (std::exchange(air_lost_, scene.air_lost) < scene.air_lost) air_was_lost_ = now;
+  // Slack is for passing trouble. A machine that is known to lack room would only fill it.
+  const bool has_slack = !limit_ && now - air_was_lost_ > kLull;
+  const bool is_overloaded = std::ranges::any_of(scene.workers, [&](const WorkerLoad& load) {
+    return load.is_overloaded && !(has_slack && load.is_in_time);
+  });
   claims_ = is_overloaded || limit_ ? scene.claims() : std::vector<FlowClaim>();
   std::ranges::stable_sort(claims_, {}, &FlowClaim::rank);
   // More on air leaves less for the rest, before any worker has fallen behind.
@@ -110,24 +115,26 @@ void Admission::on_overload(MonoTime now, const Scene& scene) {
   if (now < next_cut_) return;
   // A lag that only wanders falls half of the time, so it must beat its best since the cut.
   const bool is_draining = lag < lag_to_beat_;
-  if (!is_draining && !cut(now, scene, lag)) return;
+  if (!is_draining && !cut(now, scene)) return;
   next_cut_ = now + kDrainTime + (is_draining ? 0ns : scene.reaction);
   if (!is_draining) cut_is_felt_ = next_cut_;
   lag_to_beat_ = lag - kLeastGain;
 }
 
 /// Returns false if there is nothing that may go yet.
-bool Admission::cut(MonoTime now, const Scene& scene, Duration lag) {
+bool Admission::cut(MonoTime now, const Scene& scene) {
   const double sent = load_sent();
   const auto is_idle_and_sent = [](const FlowClaim& claim) {
     return claim.is_sent && claim.rank >= kFirstIdle;
   };
-  const double kept = 1 - kLeastCut - to_seconds(lag) / to_seconds(kDrainTime);
+  const auto worst = std::ranges::max_element(scene.workers, {}, &WorkerLoad::lag);
+  const double kept = 1 - kLeastCut - to_seconds(worst->lag) / to_seconds(kDrainTime);
   const std::optional<Rank> limit = std::ranges::any_of(claims_, is_idle_and_sent)
                                         ? std::max(limit_for(sent * kept), kFirstIdle)
                                         : limit_on_air(now, scene);
   if (!limit) return false;
   limit_ = std::min(*limit, limit_.value_or(*limit));
+  cause_ = {worst - scene.workers.begin(), *worst};
   budget_ = load_before(*limit_);
   too_much_ = sent;
   // With nothing left to shed, it is this very load that takes all of a worker's time.

@@ -18,6 +18,9 @@ struct WorkerLoad {
   Duration time_behind{};
   Duration cpu_time{};
   Duration busy_time{};  ///< As in Host.
+
+  Duration spared{};  ///< The part of its lag that its frames can spare. None while its sockets overflow.
+  bool is_in_time = false;  ///< If it is overloaded, they can spare all of it.
 };
 
 /// A flow that is wanted.
@@ -50,6 +53,8 @@ class Admission {
   std::optional<Rank> limit() const { return limit_; }
   /// The claims beyond the limit that are indeed not sent, the first in rank first.
   std::vector<FlowClaim> shed() const;
+  /// What the last cut was made for: the worker that was furthest behind, and its load then.
+  std::pair<std::size_t, WorkerLoad> cause() const { return cause_; }
 
  private:
   static constexpr Duration kFirstPatience = 1s;
@@ -71,7 +76,7 @@ class Admission {
 
   void begin_overload(MonoTime now, const Scene& scene);
   void on_overload(MonoTime now, const Scene& scene);
-  bool cut(MonoTime now, const Scene& scene, Duration lag);
+  bool cut(MonoTime now, const Scene& scene);
   std::optional<Rank> limit_on_air(MonoTime now, const Scene& scene);
   void on_calm(MonoTime now, const Scene& scene);
   void take_back_air(MonoTime now, const Scene& scene);
@@ -92,8 +97,11 @@ class Admission {
   double budget_ = 0;
 
   Measure measured_;
+  Duration air_lost_{};
+  MonoTime air_was_lost_ = kLongAgo;
 
   // Of the last overload.
+  std::pair<std::size_t, WorkerLoad> cause_;
   MonoTime began_;
   MonoTime last_overloaded_ = kLongAgo;
   Duration air_lost_before_{};
