@@ -396,6 +396,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "store_corrupt", name,
         "The stored schedule made no sense, so this router counts it as lost, and needs its peers'.");
   }
+  add_worst_obstacle(now, status);
+}
+
+void ProductionMember::add_worst_obstacle(MonoTime now, Status& status) const {
+  const std::string& name = production_->name;
   if (member_.stopped()) {
     status.alarm("schedule_unreadable", name,
                  "This router cannot read a command that was decided, and has stopped the production. Check "
@@ -427,7 +432,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   } else if (!member_.votes()) {
     status.alarm("schedule_not_joined", name,
                  "This router does not vote yet, so neither of the others may be stopped.");
-  } else if (lacks_stills) {
+  } else if (outlook_.stills()->are_to_come) {
     status.alarm("schedule_not_joined", name,
                  "This router is still making its stills, so neither of the others may be stopped.");
   }

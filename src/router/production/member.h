@@ -67,6 +67,8 @@ class ProductionMember {
   /// Whether to raise `start_needs_order`.
   bool asks_for_order(MonoTime now) const;
   std::string explain_order(MonoTime now) const;
+  /// One alarm, if anything keeps this router from airing or voting.
+  void add_worst_obstacle(MonoTime now, Status& status) const;
   Duration lead() const;
   FrameNumber leaving(MonoTime time) const;
   bool is_ahead(MonoTime now) const;
