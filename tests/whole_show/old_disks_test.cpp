@@ -150,7 +150,9 @@ TEST_F(OldDisks, OfTwoRoutersWaitForTheThirdThoughTheDesksLostPowerToo) {
 }
 
 TEST_F(OldDisks, OfTwoRoutersWaitThoughThePowerFailedAsTheAnswerCame) {
-  studio.cluster.disk(id_of("a/desk")).slower = 300ms;
+  Disk& desks_disk = studio.cluster.disk(id_of("a/desk"));
+  desks_disk.full = 1;
+  studio.world.after(1s, [&] { desks_disk.full = 0; });
   stop(studio, {"a/r2"});
   snapshot({"a/r1"});
   ASSERT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
