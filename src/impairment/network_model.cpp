@@ -34,7 +34,7 @@ void NetworkModel::add(const NetworkEvent& event) {
 std::shared_ptr<Bottleneck> NetworkModel::make_bottleneck(const NetworkEvent& event,
                                                           std::uint64_t place) const {
   if (event.kind != NetworkEvent::Kind::kLimit) return nullptr;
-  return std::make_shared<Bottleneck>(event.mbps, event.queue, shared(Chance::bits_at(place, events_added_)));
+  return std::make_shared<Bottleneck>(event, shared(Chance::bits_at(place, events_added_)));
 }
 
 void NetworkModel::add_to_links(const NetworkEvent& event) {

@@ -70,6 +70,8 @@ struct NetworkEvent {
   std::vector<Id>
       nodes{};           ///< If any, it acts at these machines, whatever the sites. kIsolate ignores paths.
   bool inbound = false;  ///< Only what `nodes` get.
+  /// kLimit. Unless 0 it is a policer, with a bucket of this size and no queue.
+  double burst_bytes = 0;
 
   static constexpr Id kAnySite{};
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <iterator>
 
@@ -21,23 +22,27 @@ std::optional<int> disk_core() {
   return core;
 }
 
+/// The kernel refuses a set with no room for every processor that the machine could have, and one cpu_set_t
+/// holds only 1,024. Linux allows 8,192.
+using CoreSet = std::array<cpu_set_t, 64>;
+constexpr int kMostCores = 8 * sizeof(CoreSet);
+
 }  // namespace
 
 std::vector<int> usable_cores() {
-  cpu_set_t allowed;
-  checked(sched_getaffinity(getpid(), sizeof allowed, &allowed), "finding this machine's cores");
+  CoreSet allowed{};
+  checked(sched_getaffinity(getpid(), sizeof allowed, allowed.data()), "finding this machine's cores");
   std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  for (int core = 0; core < kMostCores; ++core) {
+    if (CPU_ISSET_S(core, sizeof allowed, allowed.data())) cores.push_back(core);
   }
   return cores;
 }
 
 void keep_to_cores(const std::vector<int>& cores, pthread_t thread) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  for (const int core : cores) CPU_SET(core, &set);
-  pthread_setaffinity_np(thread, sizeof set, &set);
+  CoreSet set{};
+  for (const int core : cores) CPU_SET_S(core, sizeof set, set.data());
+  pthread_setaffinity_np(thread, sizeof set, set.data());
 }
 
 std::optional<int> choose_disk_core(const std::vector<int>& cores, std::istream& softirqs) {

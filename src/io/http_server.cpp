@@ -132,7 +132,9 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     const bool is_head = parser.get().method() == beast::http::verb::head;
     auto& response = std::get<Response>(outcome);
     if (response.rest) {
-      if (!co_await respond_in_parts(std::move(response))) co_return false;
+      const bool in_chunks = parser.get().version() >= 11;
+      const bool is_whole = co_await respond_in_parts(std::move(response), in_chunks);
+      if (!is_whole || !in_chunks) co_return false;
     } else {
       co_await respond(std::move(response), parser.keep_alive(), is_head);
     }
@@ -249,11 +251,16 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
 
   /// In chunks, so that a client can tell a whole body from one that was broken off (RFC 9112 7.1). It never
   /// announces a close, after which some clients take any end for a whole one. Returns whether it was whole.
-  asio::awaitable<bool> respond_in_parts(Response part) {
+  /// HTTP/1.0 has no chunks (RFC 9112 6.1). There a close ends a whole body, and a reset any other.
+  asio::awaitable<bool> respond_in_parts(Response part, bool in_chunks) {
     beast::http::response<beast::http::empty_body> head;
     set_headers(head, server_->config.headers);
     set_headers(head, part.headers);
-    head.chunked(true);
+    head.chunked(in_chunks);
+    if (!in_chunks) {
+      head.keep_alive(false);
+      tcp().set_option(Tcp::socket::linger(true, 0));
+    }
     beast::http::response_serializer<beast::http::empty_body> serializer(head);
     allow(kResponseTime);
     co_await beast::http::async_write_header(stream_, serializer, asio::use_awaitable);
@@ -263,16 +270,30 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       for (asio::const_buffer left = asio::buffer(part.body); left.size() > 0; left += kChunkBytes) {
         mark_active();
         allow(kResponseTime);
-        const auto chunk = beast::http::make_chunk(asio::buffer(left, kChunkBytes));
-        co_await asio::async_write(stream_, chunk, asio::use_awaitable);
+        const asio::const_buffer bytes = asio::buffer(left, kChunkBytes);
+        if (in_chunks) {
+          const auto chunk = beast::http::make_chunk(bytes);
+          co_await asio::async_write(stream_, chunk, asio::use_awaitable);
+        } else {
+          co_await asio::async_write(stream_, bytes, asio::use_awaitable);
+        }
       }
       if (!part.rest) break;
       part = std::get<Response>(co_await await_reply(ask));
     }
+    if (part.status != 200) co_return false;
     allow(kResponseTime);
-    const auto last = beast::http::make_chunk_last();
-    if (part.status == 200) co_await asio::async_write(stream_, last, asio::use_awaitable);
-    co_return part.status == 200;
+    if (in_chunks) {
+      const auto last = beast::http::make_chunk_last();
+      co_await asio::async_write(stream_, last, asio::use_awaitable);
+      co_return true;
+    }
+    tcp().set_option(Tcp::socket::linger(false, 0));
+    if constexpr (std::is_same_v<Stream, DatedTls>) {
+      beast::error_code unanswered;
+      co_await stream_.async_shutdown(into(unanswered));
+    }
+    co_return true;
   }
 
   /// Closing with bytes unread would reset the connection, and the client might never see why.

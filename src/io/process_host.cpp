@@ -22,10 +22,8 @@ ProcessHost::ProcessHost(const NodeConfig& config, const Platform& platform, Mak
     : name_(config.name), platform_(platform), make_observer_(std::move(make_observer)), machine_(config) {
   for (int thread = 0; thread <= config.workers; ++thread)
     threads_.push_back(std::make_unique<SocketPort>(config, thread, platform_));
-  if (const int granted = threads_.back()->buffer_bytes(); granted < kLeastBufferBytes) {
-    short_buffer_bytes_ = granted;
+  if (const int granted = threads_.back()->buffer_bytes(); granted < kLeastBufferBytes)
     spdlog::warn(buffer_advice(granted));
-  }
 }
 
 void ProcessHost::start(Node& node, const std::function<void(std::exception_ptr)>& on_failure) {
@@ -39,7 +37,9 @@ void ProcessHost::stop() {
 
 void ProcessHost::report(Status& status) {
   for (const auto& thread : threads_) thread->report(status);
-  if (short_buffer_bytes_ > 0) status.alarm("socket_buffers", name_, buffer_advice(short_buffer_bytes_));
+  // A socket is opened when its interface appears, which may be at any time.
+  if (const int granted = threads_.back()->buffer_bytes(); granted < kLeastBufferBytes)
+    status.alarm("socket_buffers", name_, buffer_advice(granted));
   if (node_ != nullptr) machine_.report(node_->shared_show(), status);
 }
 

@@ -34,7 +34,6 @@ class ProcessHost final : public Host {
   const Platform& platform_;
   MakeObserver make_observer_;
   std::vector<std::unique_ptr<SocketPort>> threads_;
-  int short_buffer_bytes_ = 0;  ///< What the kernel granted, if that is too little.
   const Node* node_ = nullptr;
   MachineWatch machine_;
 };

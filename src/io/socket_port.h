@@ -6,6 +6,7 @@
 #include "io/loop.h"
 #include "io/priority.h"
 #include "io/recent_peak.h"
+#include "io/refusals.h"
 #include "io/source_chooser.h"
 #include "io/udp.h"
 #include "node/node.h"
@@ -32,7 +33,7 @@ class SocketPort final : public Port {
   void start(Node& node, std::function<void(std::exception_ptr)> on_failure);
   void stop() { loop_.stop(); }
 
-  /// What the kernel grants this port's sockets for receiving.
+  /// The least that the kernel has granted any of this port's sockets, either way. Any thread may ask.
   int buffer_bytes() const;
   Duration cpu_time() const { return loop_.cpu_time(); }
   Duration busy_time() const { return loop_.busy_time(); }
@@ -87,6 +88,7 @@ class SocketPort final : public Port {
   RecentPeak lag_;
 
   std::atomic<std::uint64_t> send_failures_ = 0;
+  Refusals refusals_;
   /// Those that the node has been told of since `told_since_`.
   std::set<std::pair<Path, Address>> failures_told_;
   MonoTime told_since_;

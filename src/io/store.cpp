@@ -22,9 +22,11 @@ constexpr Duration kHungAfter = 3s;
 Descriptor lock_directory(const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
   Descriptor lock(checked(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), directory.string()));
-  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+  const std::string what = directory.string() + ": cannot lock this store";
+  const int result = ::flock(lock.get(), LOCK_EX | LOCK_NB);
+  if (result != 0 && errno == EWOULDBLOCK)
     throw std::runtime_error(fmt::format("{}: another router is using this store", directory.string()));
-  }
+  checked(result, what);
   return lock;
 }
 

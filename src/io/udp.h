@@ -55,6 +55,7 @@ class UdpSocket {
 
   /// What the kernel granted for receiving.
   int buffer_bytes() const;
+  int send_buffer_bytes() const;
   /// Packets that the kernel dropped because the buffer was full. A GRO batch counts as one.
   std::uint32_t kernel_drops() const;
 

@@ -16,6 +16,11 @@ void BlockedPaths::note_sent(MonoTime now, Id peer, Path path) {
   unheard_.try_emplace({peer, path}, Spell{now}).first->second.last = now;
 }
 
+Duration BlockedPaths::silence(Id peer, Path path) const {
+  const Spell* spell = lookup(unheard_, std::pair(peer, path));
+  return spell != nullptr ? spell->last - spell->first : 0ns;
+}
+
 void BlockedPaths::poll(MonoTime now) {
   if (now < next_look_) return;
   next_look_ = now + kLookPeriod;

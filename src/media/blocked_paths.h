@@ -12,6 +12,8 @@ class BlockedPaths {
 
   void note_sent(MonoTime now, Id peer, Path path);
   void note_arrival(Id peer, Path path) { unheard_.erase({peer, path}); }
+  /// For how long media has been sent on a path that is up, with no word that any has arrived.
+  Duration silence(Id peer, Path path) const;
   /// Call it several times a second.
   void poll(MonoTime now);
   void report(Status& status) const;

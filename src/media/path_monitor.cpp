@@ -4,6 +4,8 @@ namespace framelock {
 namespace {
 
 constexpr Duration kReportLife = 250ms;
+/// A few reports may be lost, or held up by a queue that is growing on the way back.
+constexpr Duration kWayLife = 1s;
 /// An interval is settled about this long after its packets were sent.
 constexpr Duration kSettlingTime = 1s;
 /// Enough to tell 0.5% from 1%, in runs.
@@ -16,6 +18,13 @@ constexpr Duration kSpike = 15ms;
 
 double loss_share(std::uint32_t lost, std::uint32_t sent) {
   return static_cast<double>(lost) / std::max(sent, kLeastSamplePackets);
+}
+
+MediaWay believed(MediaWay way) {
+  for (std::optional<Duration>* time : {&way.soonest, &way.at_least, &way.at_most}) {
+    if (*time) *time = std::clamp<Duration>(**time, 0ns, kMaxDelay);
+  }
+  return way;
 }
 
 }  // namespace
@@ -36,10 +45,29 @@ void PathMonitor::collect(MonoTime now) {
   for (const Standstill& standstill : sent_.standstills.take()) standstills_.add(standstill);
   standstills_.forget_old(node_.timebase().show(now));
   for (const TrafficCount& count : sent_.counts.take()) {
-    if (Peer* peer = peer_of(count.peer)) peer->paths[count.path].sent.add(count.interval, count.packets);
+    if (Peer* peer = peer_of(count.peer)) {
+      PathTraffic& traffic = peer->paths[count.path];
+      traffic.sent.add(count.interval, count.packets);
+      traffic.sent_bytes.add(count.interval, count.bytes);
+      traffic.bytes_sent += count.bytes;
+    }
+    limits_.note_sent(now, count.peer, count.path);
     blocked_.note_sent(now, count.peer, count.path);
   }
   blocked_.poll(now);
+  for (const Path path : limits_.poll(now)) forget_loss(now, path);
+}
+
+/// More parity would only have fed a policer.
+void PathMonitor::forget_loss(MonoTime now, Path path) {
+  for (auto& [site, peers] : sites_) {
+    for (auto& [id, peer] : peers) {
+      if (PathTraffic* traffic = lookup(peer.paths, path)) {
+        traffic->usual_loss = {};
+        traffic->last_full = now;
+      }
+    }
+  }
 }
 
 bool PathMonitor::on_report(MonoTime now, const Message& message) {
@@ -62,6 +90,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
     const auto told = std::ranges::find(report->paths, path, &PathReport::path);
     const PathReport news = told != report->paths.end() ? *told : PathReport{};
     if (news.packets > 0 || news.next_packets > 0) blocked_.note_arrival(message.from, path);
+    traffic.way = believed(news.way);
     if (news.queue) {
       has_filled |= traffic.queue <= kFullQueue && *news.queue > kFillingQueue;
       traffic.queue = std::clamp<Duration>(*news.queue, 0ms, kMaxDelay);
@@ -70,6 +99,12 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
     }
     if (const auto passage = settles ? traffic.settle(now, *report->interval, news) : std::nullopt)
       passages.push_back(*passage);
+    if (settles) {
+      const std::uint32_t sent = traffic.sent[*report->interval];
+      limits_.add(message.from, path, start_of(*report->interval, node_.timebase().show(now)),
+                  {1, sent, traffic.sent_bytes[*report->interval], sent - std::min(sent, news.packets),
+                   now - traffic.last_full < kSettlingTime});
+    }
     // Packets that have yet to come may be late or lost, but those that have come show that a loss is over.
     if (report->interval && report->interval == peer->settled) {
       const std::uint32_t sent = traffic.sent[interval_after(*report->interval)];
@@ -116,6 +151,16 @@ std::optional<JointTrouble::Passage> PathMonitor::PathTraffic::settle(MonoTime n
   const Duration way = std::clamp<Duration>(news.longest_way, 0ns, kMaxDelay);
   usual_way = std::min(way, usual_way + 1ms);
   return {{way, way > usual_way + kSpike}};
+}
+
+MediaWays PathMonitor::ways(MonoTime now, const NodeConfig& peer) const {
+  MediaWays ways{};
+  const auto* peers = lookup(sites_, peer.site);
+  const Peer* known = peers != nullptr ? lookup(*peers, peer.id) : nullptr;
+  if (known == nullptr) return ways;
+  for (const auto& [path, traffic] : known->paths)
+    ways.at(path) = now - known->heard < kWayLife ? traffic.way : MediaWay{.soonest = traffic.way.soonest};
+  return ways;
 }
 
 bool PathMonitor::have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const {
@@ -178,12 +223,16 @@ bool PathMonitor::have_narrowed(MonoTime now, Id site) const {
 
 void PathMonitor::report(Status& status) const {
   blocked_.report(status);
+  limits_.report(status);
   for (const auto& [site, peers] : sites_) {
     for (const auto& [id, peer] : peers) {
       for (const auto& [path, traffic] : peer.paths) {
         const Labels labels{{"peer", node_.show().name_of(id)}, {"path", std::to_string(path)}};
         status.add("media_path_packets_total", labels, static_cast<double>(traffic.packets_settled));
         status.add("media_path_lost_total", labels, static_cast<double>(traffic.packets_lost));
+        status.add("media_path_bytes_total", labels, static_cast<double>(traffic.bytes_sent));
+        if (traffic.way.at_least > 0ns)
+          status.add("media_path_delay_seconds", labels, to_seconds(traffic.way.at_least.value_or(0ns)));
       }
     }
   }

@@ -3,6 +3,7 @@
 
 #include "media/blocked_paths.h"
 #include "media/joint_trouble.h"
+#include "media/limit_keeper.h"
 #include "media/narrowing.h"
 #include "media/receiver_report.h"
 
@@ -19,7 +20,8 @@ struct PathLoad {
 
 class PathMonitor {
  public:
-  PathMonitor(Node& node, TrafficNews& sent) : node_(node), sent_(sent) {}
+  PathMonitor(Node& node, TrafficNews& sent, PathLimits& limits)
+      : node_(node), sent_(sent), limits_(node, blocked_, limits) {}
 
   /// Takes in the workers' counts. Call it several times a second.
   void collect(MonoTime now);
@@ -34,6 +36,7 @@ class PathMonitor {
   /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all. If
   /// several have full ports, it takes the best of those.
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
+  MediaWays ways(MonoTime now, const NodeConfig& peer) const;
   /// As JointTrouble::has_exceeded, on the way to any node of the site.
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;
   /// Whether two of the site's nodes say so. One alone is covered for by the others.
@@ -52,6 +55,8 @@ class PathMonitor {
   };
   struct PathTraffic {
     IntervalCounts sent;
+    IntervalCounts sent_bytes;
+    MediaWay way;  ///< As of its peer's last report.
     Duration queue{};
     Duration usual_way = kMaxDelay;  ///< It falls at once, and rises slowly.
     MonoTime heard;
@@ -61,6 +66,7 @@ class PathMonitor {
     LossRate usual_loss;
     std::uint64_t packets_settled = 0;
     std::uint64_t packets_lost = 0;
+    std::uint64_t bytes_sent = 0;
 
     /// Empty if nothing was sent on it.
     std::optional<JointTrouble::Passage> settle(MonoTime now, Interval interval, const PathReport& news);
@@ -75,6 +81,7 @@ class PathMonitor {
     MonoTime heard;
   };
   Peer* peer_of(Id node);
+  void forget_loss(MonoTime now, Path path);
   /// `passages` are of the report's interval, if that is newly settled.
   void note_joint_trouble(MonoTime now, Peer& peer, const ReceiverReport& report,
                           const std::vector<JointTrouble::Passage>* passages) const;
@@ -84,6 +91,7 @@ class PathMonitor {
   RecentStandstills standstills_;
   std::map<Id, std::map<Id, Peer>> sites_;
   BlockedPaths blocked_{node_};
+  LimitKeeper limits_;
   bool has_unrest_ = false;
 };
 

@@ -35,6 +35,12 @@ bool QueueMeter::has_fallen() const {
   return before.most_us * 1us - recent_[0].least_us * 1us > kFullQueue;
 }
 
+std::optional<Duration> QueueMeter::usual_delay() const {
+  Delays usual = usual_[0];
+  usual.add(usual_[1]);
+  return usual.is_believed() ? std::optional<Duration>(usual.least_us * 1us) : std::nullopt;
+}
+
 std::optional<Duration> QueueMeter::queue(bool is_jittery) const {
   Delays sample = recent_[0];
   sample.add(recent_[1]);

@@ -24,6 +24,8 @@ class QueueMeter {
   bool has_fallen() const;
   /// Empty if nothing has come in this beat or the one before.
   std::optional<Duration> queue(bool is_jittery) const;
+  /// The usual delay. Empty if no packet has shown one.
+  std::optional<Duration> usual_delay() const;
 
  private:
   struct Delays {

@@ -32,6 +32,7 @@ MonoTime ReceiverReporter::poll(MonoTime now, Duration lan_wait) {
     path.meter.add(count);
     const Duration delay = count.least_us * 1us;
     if (delay < kMaxDelay) path.longest_us.raise_to(count.interval, std::max(count.least_us, 0));
+    path.most_us.raise_to(count.interval, std::max(count.most_us, 0));
     if (delay < kMaxDelay && (delay >= source.slowest || now - source.slowest_at > kSettled))
       std::tie(source.slowest, source.slowest_at) = std::pair(delay, now);
   }
@@ -54,6 +55,29 @@ MonoTime ReceiverReporter::poll(MonoTime now, Duration lan_wait) {
   next_check_ = sources_.empty() ? node_.slow_beat_after(now) : beat_after(now);
   own_watch_.expect(now, next_check_);
   return next_check_;
+}
+
+/// Frames go round the workers, whose ports may each have a route of their own, so two intervals are judged
+/// together. A spike or a stall can touch two such pairs, but not three.
+MediaWay ReceiverReporter::PathArrivals::way(Interval present) const {
+  constexpr int kPairs = 3;
+  constexpr int kLongestFlight = 8;
+  MediaWay way{.soonest = meter.usual_delay()};
+  int newest = 0;
+  while (newest < kLongestFlight && counts[intervals_before(present, newest)] == 0) ++newest;
+  std::uint32_t at_least = std::numeric_limits<std::uint32_t>::max();
+  std::uint32_t at_most = 0;
+  for (int pair = 0; pair < kPairs; ++pair) {
+    const Interval one = intervals_before(present, newest + 2 * pair);
+    const Interval other = intervals_before(one, 1);
+    at_least = std::min(at_least, std::max(longest_us[one], longest_us[other]));
+    at_most = std::max({at_most, most_us[one], most_us[other]});
+  }
+  // Later packets should have come by now, if any were sent.
+  if (at_most == 0 || (newest - 2) * kIntervalLength > at_most * 1us) return way;
+  way.at_least = at_least * 1us;
+  way.at_most = at_most * 1us;
+  return way;
 }
 
 /// When a whole machine has stood still, this thread may report before any worker has run.
@@ -100,7 +124,7 @@ void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source, Durati
     const auto queue = arrivals.meter.queue(is_jittery);
     report.paths.push_back({path, arrivals.counts[interval], arrivals.counts[interval_after(interval)], queue,
                             queue && now - arrivals.last_silence > kSettled,
-                            arrivals.longest_us[interval] * 1us});
+                            arrivals.longest_us[interval] * 1us, arrivals.way(interval_of(stamp_us(time)))});
   }
   node_.send(now, peer, Topic::kReceiverReport, report,
              is_queueing               ? Haste::kUrgent

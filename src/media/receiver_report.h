@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "media/media_way.h"
 #include "media/queue_meter.h"
 #include "media/traffic_log.h"
 #include "node/node.h"
@@ -17,6 +18,7 @@ struct PathReport {
   std::optional<Duration> queue;
   bool is_unbroken = false;  ///< Packets have kept coming since before that interval.
   Duration longest_way{};    ///< Of the packets of the report's interval.
+  MediaWay way;
 };
 
 /// Topic::kReceiverReport.
@@ -65,9 +67,12 @@ class ReceiverReporter {
  private:
   struct PathArrivals {
     IntervalCounts counts;
-    IntervalCounts longest_us;
+    IntervalCounts longest_us;  ///< Of the delays that are believed.
+    IntervalCounts most_us;     ///< Of all.
     MonoTime last_silence;
     QueueMeter meter;
+
+    MediaWay way(Interval present) const;
   };
   struct Source {
     std::map<Path, PathArrivals> paths;

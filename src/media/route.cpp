@@ -8,18 +8,56 @@ namespace framelock {
 namespace {
 
 /// By path. A path is as quick as its quickest lane. A peer that is slow on every path is like one that has
-/// failed, for which there is parity, and says nothing of the others.
+/// failed, for which there is parity, and says nothing of the others. But parity does not cover most of a
+/// path's lanes, if media is late on those.
 using Ways = std::array<Duration, kMaxPaths + 1>;
 
 Ways ways_where(const std::vector<PeerLink>& links, const auto& is_counted) {
   Ways ways;
   ways.fill(Duration::max());
-  for (const PeerLink& each : links) {
-    for (Path path = 0; path <= kMaxPaths; ++path) {
-      if (is_counted(each.link, path)) ways.at(path) = std::min(ways.at(path), each.link.paths[path].way());
+  for (Path path = 0; path <= kMaxPaths; ++path) {
+    boost::container::small_vector<Duration, 8> late;
+    std::size_t lanes = 0;
+    for (const PeerLink& each : links) {
+      if (!is_counted(each.link, path)) continue;
+      ++lanes;
+      ways.at(path) = std::min(ways.at(path), each.way(path));
+      if (each.media[path].is_late(each.link.paths[path])) late.push_back(each.way(path));
     }
+    std::ranges::sort(late, std::greater{});
+    if (late.size() > lanes / 2) ways.at(path) = late[lanes / 2];
   }
   return ways;
+}
+
+/// Whether the peer is not to blame for a lane that is late.
+bool has_prompt_path(const PeerLink& peer) {
+  for (Path path = 0; path <= kMaxPaths; ++path) {
+    const PathHealth& probes = peer.link.paths[path];
+    if (probes.up && !peer.media[path].is_late(probes)) return true;
+  }
+  return false;
+}
+
+Lane lane_on(const PeerLink& to, Path path, Duration way) {
+  const PathHealth& probes = to.link.paths[path];
+  Lane lane = Lane::to(*to.peer, path, probes.address, to.worker);
+  lane.is_in_doubt = !probes.up;
+  lane.is_late = to.media[path].is_late(probes);
+  lane.way = lane.is_late && has_prompt_path(to) ? std::max(way, to.way(path)) : way;
+  lane.needs_scout = lane.is_late || probes.way_in > probes.way() + PathHealth::kOrdinaryJitter;
+  return lane;
+}
+
+/// Nothing is assumed until media has been measured.
+Duration soonest_by(const std::vector<PeerLink>& links, Duration quickest) {
+  std::optional<Duration> soonest;
+  for (const PeerLink& each : links) {
+    for (const MediaWay& media : each.media) {
+      if (media.soonest) soonest = std::min(soonest.value_or(quickest), *media.soonest);
+    }
+  }
+  return soonest.value_or(0ns);
 }
 
 Path quickest_of(const Ways& ways) {
@@ -96,15 +134,14 @@ Paths paths_of_twin(Part part, std::span<const Duration> usual_ways) {
 
 void Route::lay_lanes(const std::vector<PeerLink>& links, Supply supply, Duration time_left) {
   const auto lay = [&](const Ways& ways, const auto& is_taken) {
-    for (const auto& [peer, link, worker] : links) {
+    for (const PeerLink& each : links) {
       for (Path path = 0; path <= kMaxPaths; ++path) {
-        if (ways.at(path) == Duration::max() || !is_taken(link, path)) continue;
-        lanes.push_back(Lane::to(*peer, path, link.paths[path].address, worker));
-        lanes.back().way = ways.at(path);
-        lanes.back().is_in_doubt = !link.paths[path].up;
-        quickest = std::min(quickest, link.paths[path].delay);
+        if (ways.at(path) == Duration::max() || !is_taken(each.link, path)) continue;
+        lanes.push_back(lane_on(each, path, ways.at(path)));
+        quickest = std::min(quickest, each.link.paths[path].delay);
       }
     }
+    soonest = soonest_by(links, quickest);
   };
   const auto is_up = [](const LinkHealth& link, Path path) { return link.paths[path].up; };
   const auto is_known = [](const LinkHealth& link, Path path) { return link.paths[path].delay > 0ms; };
@@ -144,18 +181,20 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Supply supply, Duratio
 
 Crossing Route::narrow(Supply supply, Duration time_left) {
   if (lanes.empty()) return {};
+  Ways by_path;
+  by_path.fill(Duration::max());
+  for (const Lane& lane : lanes) by_path.at(lane.path) = std::min(by_path.at(lane.path), lane.way);
   boost::container::static_vector<Duration, kMaxPaths + 1> ways;
-  Paths seen;
-  for (const Lane& lane : lanes) {
-    if (!seen[lane.path]) ways.push_back(lane.way);
-    seen.set(lane.path);
-  }
+  std::ranges::remove_copy(by_path, std::back_inserter(ways), Duration::max());
   Crossing crossing = plan_crossing(supply, {ways.data(), ways.size()}, time_left);
   // In a hurry the data must leave first, whoever gets it.
   if (crossing.pacing < FrameTimeline::venue_pacing(supply.rate())) first_replica = {};
   if (own_paths.any() && std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); }) > 1)
     keep_apart(*this, crossing, time_left);
-  std::erase_if(lanes, [&](const Lane& lane) { return !crossing.takes(lane.way); });
+  const auto is_left_out = [&](const Lane& lane) { return !crossing.takes(lane.way); };
+  std::ranges::copy_if(lanes, std::back_inserter(scouts),
+                       [&](const Lane& lane) { return lane.needs_scout && is_left_out(lane); });
+  std::erase_if(lanes, is_left_out);
   return crossing;
 }
 

@@ -4,7 +4,7 @@
 #include <bitset>
 #include <boost/container/small_vector.hpp>
 
-#include "link/health.h"
+#include "media/media_way.h"
 #include "show/crossing.h"
 #include "show/worker_placement.h"
 
@@ -20,6 +20,9 @@ struct Lane {
   Duration way{};  ///< The path's delay, jitter included.
   /// Its probes have only just stopped, so it carries a copy that is not counted on.
   bool is_in_doubt = false;
+  bool is_late = false;  ///< As in MediaWay.
+  /// Its probes are no guide to its way, so it must be measured even while it is left out.
+  bool needs_scout = false;
 
   /// An output has a `worker`. A source has none.
   static Lane to(const NodeConfig& peer, Path path, const Address& control, std::optional<int> worker = {}) {
@@ -45,6 +48,9 @@ struct PeerLink {
   const NodeConfig* peer = nullptr;
   LinkHealth link;
   std::optional<int> worker;  ///< As for a Lane.
+  MediaWays media{};
+
+  Duration way(Path path) const { return media.at(path).way(link.paths.at(path)); }
 };
 
 /// The sudden failure that a copy has the parity to ride out, on top of its usual loss.
@@ -74,7 +80,7 @@ struct Route {
   Cover cover = Cover::kAnyPath;
   double loss = 0;  ///< Of a typical lane.
   std::vector<Lane> lanes;
-  Duration quickest = kMaxDelay;  ///< The delay of its best lane, with no jitter.
+  Duration quickest = kMaxDelay;  ///< Half the round trip of its best lane, with no jitter.
   Part part = Part::kAllRows;
   Paths own_paths;        ///< None, unless twins are to keep apart.
   bool is_apart = false;  ///< It has been narrowed to those, and its twin has another path in time.
@@ -84,6 +90,10 @@ struct Route {
   bool is_bare = false;
   /// As in a Subscription. It is dealt the data.
   Id first_replica{};
+  /// Probes and media agree that no packet crosses in less, so a frame with less time left is not sent.
+  Duration soonest{};
+  /// Lanes that have been left out, and carry one packet of each frame to show when they are in time again.
+  std::vector<Lane> scouts;
 
   /// Takes the paths that are up, or all if none seems to be: it may be only that a few probes in a row were
   /// lost, and sending blind costs no frame if so. Nor does a frame rest on one path that can bring it in

@@ -14,6 +14,11 @@ struct SymbolGroup {
 /// Counting each lane's.
 std::size_t packets_in(std::span<const SymbolGroup> groups);
 
+/// Gives the route's scouts a packet each.
+inline void add_scouts(std::vector<SymbolGroup>& groups, const Route& route) {
+  if (!route.scouts.empty()) groups.push_back({{0}, route.scouts});
+}
+
 /// Any of a block's rows are as good as any others, so two may trade places in a deal, at no change of risk.
 /// That brings the data to the router that sends the frame on, which need then get less from its neighbours.
 class RowTrade {

@@ -4,7 +4,8 @@
 #include <boost/container/flat_map.hpp>
 #include <limits>
 
-#include "media/packet_run.h"
+#include "media/duplicate_filter.h"
+#include "media/shaper.h"
 #include "media/standstills.h"
 #include "node/channel.h"
 
@@ -33,6 +34,7 @@ struct TrafficCount {
   std::int32_t least_us = std::numeric_limits<std::int32_t>::max();
   std::int32_t most_us = std::numeric_limits<std::int32_t>::min();
   bool ends_silence = false;  ///< Nothing that was sent for a good while before one of them has come.
+  std::uint32_t bytes = 0;    ///< For those that are sent, with IP and UDP headers.
 };
 
 /// What workers tell the control thread of the packets that go one way.
@@ -50,8 +52,11 @@ class TrafficLog {
     if (last_flush_ != MonoTime{}) to_control_.standstills.post(standstill);
   }
 
-  void add_sent(Id peer, Path path, std::uint32_t sent_us, std::uint32_t packets) {
-    if (path != kLan) count_for(peer, path, sent_us).packets += packets;
+  void add_sent(Id peer, const Batch& batch, std::uint32_t sent_us, std::uint32_t packets) {
+    if (batch.path == kLan) return;
+    TrafficCount& count = count_for(peer, batch.path, sent_us);
+    count.packets += packets;
+    count.bytes += static_cast<std::uint32_t>(batch.bytes.size() + packets * header_bytes(batch.peer));
   }
 
   /// A packet's delay is believed only if it is the newest on its path, and authentic. Otherwise one flipped
@@ -65,7 +70,7 @@ class TrafficLog {
     if (delay_us < -kMemoryUs || delay_us > kMemoryUs)
       return;  // It would displace a current interval's count.
     TrafficCount& count = count_for(header.sender, run.path, header.sent_us);
-    count.packets += run.size;
+    count.packets += duplicates_.count_new(run);
     count.most_us = std::max(count.most_us, delay_us);
     std::uint32_t& newest_us = newest_us_[{header.sender, run.path}];
     if (newest_us - header.sent_us < 2U * kMemoryUs || !is_authentic()) return;
@@ -100,6 +105,7 @@ class TrafficLog {
 
   TrafficNews& to_control_;
   std::vector<TrafficCount> counts_;
+  DuplicateFilter duplicates_;
   std::size_t last_ = 0;
   MonoTime last_flush_;
   boost::container::flat_map<std::pair<Id, Path>, std::uint32_t> newest_us_;

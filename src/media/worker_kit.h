@@ -11,11 +11,13 @@
 
 namespace framelock {
 
-/// What all of a node's workers share: memory, and the way to tell the control thread of their traffic.
+/// What all of a node's workers share: memory, the limits of its paths, and the way to tell the control
+/// thread of their traffic.
 struct WorkerCommons {
   std::shared_ptr<SymbolPool> pool;
   TrafficNews sent;
   TrafficNews arrived;
+  PathLimits limits;
 };
 
 /// What all the parts of one media thread share.
@@ -32,6 +34,7 @@ struct WorkerKit {
         show(node.shared_show()),
         encryptor(node.keyring(), self, media_session(host.random(), quickest_mode())),
         decryptor(node.keyring()),
+        shaper(port, commons.limits),
         sent(commons.sent),
         arrived(commons.arrived),
         observer(host.make_observer(*this)) {}
@@ -44,9 +47,9 @@ struct WorkerKit {
   /// Sends packets that bear the same time as the encryptor's.
   void send(Id peer, const Batch& batch) {
     const auto packets = static_cast<std::uint32_t>(batch.bytes.size() / batch.packet_bytes);
-    port.send(batch);
+    shaper.send(batch);
     counters.add(Count::kPacketsSent, packets);
-    sent.add_sent(peer, batch.path, encryptor.header().sent_us, packets);
+    sent.add_sent(peer, batch, encryptor.header().sent_us, packets);
   }
 
   Host& host;
@@ -62,6 +65,7 @@ struct WorkerKit {
   Counters counters;
   Encryptor encryptor;
   Decryptor decryptor;
+  Shaper shaper;
   TrafficLog sent;
   TrafficLog arrived;
   const std::unique_ptr<Observer> observer;

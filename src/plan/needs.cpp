@@ -7,6 +7,7 @@
 
 #include "plan/bandwidth.h"
 #include "plan/budget.h"
+#include "plan/bursts.h"
 #include "plan/machines.h"
 #include "plan/ports.h"
 #include "show/cascade.h"
@@ -88,6 +89,20 @@ std::string describe_paths(const Show& show, const TrafficRange& traffic, std::s
   return text + "\n";
 }
 
+std::string describe_bursts(const Show& show, const TrafficRange& traffic, std::size_t width) {
+  std::string text = "\nThe burst that a carrier's policer must allow out of each site, in kB\n";
+  for (const std::vector<Id>* sites : {&show.venue_order, &show.hub_order}) {
+    for (const Id site : *sites) {
+      if (!traffic.worst.lines.contains({site, Id{}})) continue;
+      text += fmt::format("  {:<{}}    ", show.name_of(site), width);
+      for (Path path = 1; path <= show.paths; ++path)
+        text += fmt::format(" {:>17.0f}", std::ceil(burst_bytes(show, traffic, site, path) / 1000));
+      text += "\n";
+    }
+  }
+  return text;
+}
+
 std::string describe_machines(const Show& show, const TrafficRange& traffic, std::size_t width) {
   const std::map<Id, MachineSize> machines = estimate_machines(show, traffic);
   std::string text = "\nEach node's machine, estimated: cores usual / worst, memory, and LAN at worst\n";
@@ -166,8 +181,8 @@ std::string describe_needs(const Show& show) {
   std::size_t width = 0;
   for (const auto& [id, node] : show.nodes) width = std::max(width, node.name.size());
   const TrafficRange traffic = traffic_range(show);
-  return text + describe_paths(show, traffic, width) + describe_machines(show, traffic, width) +
-         describe_nodes(show, width);
+  return text + describe_paths(show, traffic, width) + describe_bursts(show, traffic, width) +
+         describe_machines(show, traffic, width) + describe_nodes(show, width);
 }
 
 }  // namespace framelock

@@ -1,4 +1,5 @@
 #include "plan/needs_json.h"
+#include "plan/bursts.h"
 
 #include <cmath>
 
@@ -44,6 +45,8 @@ Json paths_json(const Show& show, const TrafficRange& traffic, Line line) {
                      {"usual_mbps", whole(traffic.usual.mbps(line, path))},
                      {"worst_mbps", whole(traffic.worst.mbps(line, path))},
                      {"capacity_mbps", capacity != nullptr ? Json(*capacity) : Json()}});
+    if (line.second == Id{})
+      paths.back()["burst_bytes"] = whole(burst_bytes(show, traffic, line.first, path));
   }
   return paths;
 }

@@ -313,7 +313,8 @@ std::vector<Route> Router::lay_routes(MonoTime now, const Output& output) {
     // A picture is usually ready a period before it is due.
     const Duration time_left = show().rate.period() + delivery.window;
     bindings_.lay_lanes(routes.back(), self().id, output_workers_.at(self().id).at(output.id),
-                        {&receiver, link(now, receiver.id), output_workers_.at(receiver.id).at(output.id)},
+                        {&receiver, link(now, receiver.id), output_workers_.at(receiver.id).at(output.id),
+                         monitor_.ways(now, receiver)},
                         Supply::whole(show().rate), time_left);
     routes.back().narrow(Supply::whole(show().rate), time_left);
     if (routes.back().lanes.empty()) routes.pop_back();

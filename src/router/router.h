@@ -71,7 +71,7 @@ class Router final : public Node, private CameraOutlook {
   Subscriber subscriber_{*this};
   RouterLoad load_{*this, subscriber_};
   ReceiverReporter reporter_{*this, workers_.arrived};
-  PathMonitor monitor_{*this, workers_.sent};
+  PathMonitor monitor_{*this, workers_.sent, workers_.limits};
   LanWatch lan_;
   PushOrders push_orders_{*this, shared_};
   NatBindings bindings_;

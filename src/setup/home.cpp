@@ -68,7 +68,7 @@ fs::path resolved(const fs::path& path) {
 
 bool is_locked(const fs::path& path) {
   const Descriptor folder = open_folder(path);
-  return folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0;
+  return folder && ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 bool has_store(const NodeConfig& node) {

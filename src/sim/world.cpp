@@ -87,7 +87,8 @@ void World::carry(const Machine& sender, const Address& from, const Batch& batch
   LinkModel* link =
       source.site == target.site ? nullptr : network_.link({source.site, target.site, batch.path});
   Passage passage = network_.passage(network_time(), source.id, target.id, batch.path, link);
-  const ShowTime origin = kStart + (link == nullptr ? kLanDelay : 0us);
+  const Duration* port_delay = lookup(port_delays, batch.peer);
+  const ShowTime origin = kStart + (link == nullptr ? kLanDelay : port_delay != nullptr ? *port_delay : 0ns);
 
   // Packets that arrive together stay in one batch, as GRO would give them.
   std::uint32_t place = 0;

@@ -47,6 +47,8 @@ class World {
 
   /// Sees each batch as it is sent, and loses it by returning false.
   std::function<bool(const Machine& sender, const Address& from, const Batch& batch)> tap;
+  /// Added to the way of what other sites send to these ports, as where a carrier picks routes by port.
+  std::map<Address, Duration> port_delays;
   /// For a packet to the machine from equipment on its LAN: how long each copy that gets through is held up.
   std::vector<Duration> pass_in(const Machine& machine, std::size_t bytes);
   /// Puts packets straight into a socket.

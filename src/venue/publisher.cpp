@@ -1,5 +1,7 @@
 #include "venue/publisher.h"
 
+#include <fmt/core.h>
+
 #include "plan/budget.h"
 #include "show/seats.h"
 
@@ -37,6 +39,31 @@ double expected_bytes(const Show& show, const NodeConfig& node) {
   for (const Id source : sources_of(show, node))
     mbps += show.flows.at(source).is_cascaded ? 0 : pooled_mbps(show, show.flows.at(source).mbps);
   return 1.2 * bytes_in(mbps, history_for(show, node) + 3 * show.rate.period());
+}
+
+/// Names each path that media itself has shown to be too slow, unless a queue explains that.
+void report_late_paths(const VenuePlan& plan, Status& status) {
+  std::map<std::pair<Id, Path>, Duration> late;
+  for (const auto& [id, orders] : plan.orders) {
+    const Flow& flow = plan.show->flows.at(id);
+    const Supply supply(plan.show->rate, flow);
+    for (const SendOrder& order : orders) {
+      const Duration time_left = order.subscription.delay - flow.intake;
+      for (const Lane& lane : order.route.lanes) {
+        if (order.has_room && lane.is_late && !can_cross(supply, lane.way, time_left))
+          late.try_emplace({lane.peer, lane.path}, lane.way);
+      }
+    }
+  }
+  for (const auto& [where, way] : late) {
+    const std::string peer = plan.show->name_of(where.first);
+    status.alarm(
+        "path_late", peer,
+        fmt::format("Media takes {:.0f} ms on path {} to {}, which is longer than probes show, and too "
+                    "long for the delay.",
+                    to_ms(way), where.second, peer),
+        std::to_string(where.second));
+  }
 }
 
 }  // namespace
@@ -247,6 +274,7 @@ void Publisher::report(MonoTime now, Status& status) {
   workers_.report(status);
   monitor_.report(status);
   subscriptions_.report(status);
+  report_late_paths(*plan_.get(), status);
   status.add("streams_sent", {}, static_cast<double>(plan_.get()->orders.size()));
   for (const Id source : no_signal_) {
     if (is_idle(now, source)) {

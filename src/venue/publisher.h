@@ -57,7 +57,7 @@ class Publisher : public Intake {
   Latest<VenuePlan> plan_;
   Mailbox<Signal> signals_;
   WorkerPool<VenueWorker> workers_;
-  PathMonitor monitor_{node_, workers_.sent};
+  PathMonitor monitor_{node_, workers_.sent, workers_.limits};
   TwinWatch twin_;
   TwinStreams streams_{node_.show().rate};
   SubscriptionTable subscriptions_{node_, monitor_, twin_};

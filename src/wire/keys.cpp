@@ -20,8 +20,9 @@ struct Purpose {
 Secret expand(Bytes secret, const Purpose& purpose) {
   const Buffer info = pack(purpose);
   Secret derived;
-  HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), info.data(), info.size(), derived.data(),
-       nullptr);
+  if (HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), info.data(), info.size(),
+           derived.data(), nullptr) == nullptr)
+    throw std::runtime_error("OpenSSL cannot derive a key with HMAC-SHA256");
   return derived;
 }
 

@@ -7,6 +7,7 @@
 #include "drill/operators/websocket_client.h"
 #include "io/byte_server.h"
 #include "io/descriptor.h"
+#include "io/http_connect.h"
 #include "io/http_server.h"
 #include "io/udp.h"
 
@@ -111,6 +112,38 @@ TEST_F(HttpServer, ABodyInPartsEndsWellOnlyIfItIsWhole) {
   EXPECT_EQ(fetch(remote(), {.target = "/parts"}, 1min, take).body, "");
   EXPECT_THROW(fetch(remote(), {.target = "/parts/broken"}, 1min, take), std::runtime_error);
   EXPECT_EQ(taken, "one,twoone,two");
+}
+
+TEST_F(HttpServer, AnHttp10ClientGetsNoChunksAndAResetIfTheBodyIsBroken) {
+  const auto get = [&](const std::string& target) {
+    const Descriptor client = connect_and_idle();
+    std::string all = say(client, "GET " + target + " HTTP/1.0\r\n\r\n");
+    for (char next = 0; checked(read(client.get(), &next, 1), "read") > 0;) all += next;
+    return all;
+  };
+  EXPECT_TRUE(get("/parts").ends_with("\r\n\r\none,two"));
+  EXPECT_THROW(get("/parts/broken"), std::system_error);
+}
+
+TEST_F(HttpServer, IsReachedBehindAnAddressThatNeverAnswersAndOneThatRefuses) {
+  asio::io_context context;
+  const auto at = [&](int port) {
+    return Tcp::endpoint(asio::ip::make_address(address.ip_string()), address.plus(port).port);
+  };
+  // A listener whose queue is full drops further calls.
+  Tcp::acceptor full(context, at(2));
+  full.listen(0);
+  Tcp::socket filler(context);
+  filler.connect(at(2));
+  std::optional<Tcp::endpoint> reached;
+  const std::vector addresses{at(2), at(3), at(0)};
+  const auto call = [&]() -> asio::awaitable<void> {
+    const Tcp::socket socket = co_await connect_to_any(addresses);
+    reached = socket.remote_endpoint();
+  };
+  asio::co_spawn(context, call(), [](const std::exception_ptr& failure) { EXPECT_FALSE(failure); });
+  context.run_for(1min);
+  EXPECT_EQ(reached, at(0));
 }
 
 TEST_F(HttpServer, TextKeepsItsOrderAndOnlyTheNewestPictureWaits) {

@@ -179,6 +179,7 @@ struct Event {
   double share = 0;   ///< `share` or `loss`.
   double loss_burst = 1;
   double mbps = 0;
+  double burst_bytes = 0;
   Disk disk = Disk::kKept;
   bool gently = false;  ///< A kill by SIGTERM, as for an upgrade.
   int switches = 0;

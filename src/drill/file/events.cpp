@@ -87,6 +87,7 @@ class EventReader {
       case EventKind::kLimit:
         event.mbps = table["mbps"].number(0.001, 1e7);
         event.amount = table["queue_ms"].milliseconds(0ms, kMaxLinkDelay, 100ms);
+        event.burst_bytes = table["burst_bytes"].number(0, 1e9, 0);
         event.one_way |= static_cast<bool>(table["site"]);
         break;
       default:

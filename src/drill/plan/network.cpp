@@ -68,7 +68,8 @@ std::optional<NetworkEvent> network_event(const Event& event) {
       .loss_burst = event.loss_burst,
       .mbps = event.mbps,
       .queue = event.amount,
-      .inbound = event.inbound};
+      .inbound = event.inbound,
+      .burst_bytes = event.burst_bytes};
   if (event.links.second != kAnySite) planned.other = id_of(event.links.second);
   for (const std::string& node : event.nodes) planned.nodes.push_back(id_of(node));
   return planned;

@@ -15,8 +15,12 @@ Folder::Folder(const std::filesystem::path& top, std::string_view drill_text)
   std::filesystem::create_directories(top_, error);
   if (error) throw InputError(top.string() + ": " + error.message());
   lock_ = Descriptor(checked(open(top_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), top.string()));
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
-    throw InputError(top.string() + ": another drill is using it");
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    const std::error_code why(errno, std::generic_category());
+    throw InputError(top.string() + (why == std::errc::operation_would_block
+                                         ? ": another drill is using it"
+                                         : ": cannot lock it: " + why.message()));
+  }
 
   const auto mark = cluster() / "as-played.toml";
   if (exists(cluster()) && !exists(mark)) {

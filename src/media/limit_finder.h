@@ -1,0 +1,66 @@
+// Finds what holds media back on a path that has no queue and passes probes: a policer, or batches that
+// vanish. It tries each remedy in turn, and keeps the one that helps. docs/congestion.md has the rules.
+#pragma once
+
+#include <optional>
+
+#include "time/time.h"
+
+namespace framelock {
+
+class LimitFinder {
+ public:
+  /// What became of the media that was sent on the path over a span, since the last change.
+  struct Sample {
+    Duration span{};
+    double offered = 0;  ///< Bytes a second.
+    double loss = 0;
+    double least_loss = 0;  ///< On the way to any one peer. A line's trouble touches them all.
+    double probe_loss = 0;  ///< As in PathHealth, and the mean of the peers.
+    int peers = 0;
+    bool has_queue = false;
+    bool is_silent = false;  ///< For seconds, probes have passed and no media has.
+  };
+  enum class Change : std::uint8_t {
+    kNone,
+    kTrying,  ///< Earlier packets say nothing of how it goes now.
+    kHelped,  ///< The loss before this was no chance, and calls for no parity.
+  };
+
+  Change add(MonoTime now, const Sample& sample);
+
+  /// In bytes a second.
+  std::optional<double> rate() const { return rate_; }
+  bool sends_singly() const { return trial_ == Trial::kSingly || has_lost_batches(); }
+  bool has_found_policer() const { return rate_ && trial_ == Trial::kNone; }
+  bool has_lost_batches() const { return singly_until_.has_value(); }
+  /// It needs the probes of an active link.
+  bool is_suspicious() const { return lossy_samples_ > 0; }
+
+ private:
+  enum class Trial : std::uint8_t { kNone, kSingly, kSmoothly, kSlowly };
+
+  void compare_with_probes(const Sample& sample);
+  bool spares_probes(const Sample& sample) const;
+  Change try_after(MonoTime now, Trial failed, const Sample& sample);
+  Change keep(MonoTime now);
+  Change follow_policer(MonoTime now, const Sample& sample, double loss);
+
+  int lossy_samples_ = 0;           ///< In a row.
+  double expected_probe_loss_ = 0;  ///< If they fared as media does.
+
+  Trial trial_ = Trial::kNone;
+  double loss_before_ = 0;  ///< Before the trial, or before the last cut if none has been clean since.
+  MonoTime next_trial_ = MonoTime::min();
+
+  std::optional<MonoTime> singly_until_;
+  Duration singly_for_{};
+
+  std::optional<double> rate_;
+  double offered_ = 0;         ///< The most, since the policer was found.
+  bool is_confirmed_ = false;  ///< Loss has come and gone with the rate more than once.
+  MonoTime last_cut_;
+  MonoTime lifted_ = MonoTime::min();
+};
+
+}  // namespace framelock

@@ -1,0 +1,133 @@
+#include "media/limit_keeper.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <set>
+
+#include "media/traffic_log.h"
+
+namespace framelock {
+namespace {
+
+constexpr Duration kLookPeriod = 50ms;
+constexpr Duration kIdleAfter = 1s;
+/// On any route, a report of the first packets has come by then.
+constexpr Duration kSilentAfter = 2s;
+constexpr int kLeastIntervals = 2;
+constexpr std::uint64_t kLeastPackets = 100;
+/// The rest is for probes and messages, which pass no shaper.
+constexpr double kMediaShare = 0.98;
+constexpr double kNoLimit = std::numeric_limits<double>::infinity();
+
+double mbps_of(double bytes_per_second) { return bytes_per_second / bytes_in(1, 1s); }
+
+}  // namespace
+
+void LimitKeeper::add(Id peer, Path path, ShowTime begin, const Tally& interval) {
+  Watch& watch = paths_.at(path);
+  Peer* known = lookup(watch.peers, peer);
+  if (known == nullptr || node_.timebase().mono(begin) < watch.changed) return;
+  Tally& tally = known->tally;
+  tally = {tally.intervals + interval.intervals, tally.packets + interval.packets,
+           tally.bytes + interval.bytes, tally.lost + interval.lost, tally.has_queue || interval.has_queue};
+}
+
+std::optional<LimitFinder::Sample> LimitKeeper::take_sample(MonoTime now, Path path, Watch& watch) {
+  if (watch.peers.empty()) return std::nullopt;
+  const auto is_silent = [&](const auto& peer) { return blocked_.silence(peer.first, path) > kSilentAfter; };
+  if (watch.changed < now - kSilentAfter && std::ranges::all_of(watch.peers, is_silent))
+    return {{.loss = 1, .least_loss = 1, .is_silent = true}};
+
+  LimitFinder::Sample sample{.least_loss = 1};
+  Tally all;
+  for (const auto& [id, peer] : watch.peers) {
+    const Tally& tally = peer.tally;
+    const PathHealth& probes = node_.link(now, id).paths.at(path);
+    if (!probes.up) continue;
+    // Each peer's reports come in their own time, and one may have stopped.
+    if (tally.intervals == 0 && now - std::max(watch.sampled, watch.changed) < kIdleAfter)
+      return std::nullopt;
+    if (tally.packets == 0) continue;
+    all.intervals = std::max(all.intervals, tally.intervals);
+    all.packets += tally.packets;
+    all.lost += tally.lost;
+    sample.offered += static_cast<double>(tally.bytes) / to_seconds(tally.intervals * kIntervalLength);
+    sample.least_loss =
+        std::min(sample.least_loss, static_cast<double>(tally.lost) / static_cast<double>(tally.packets));
+    sample.probe_loss += probes.loss;
+    sample.has_queue |= tally.has_queue;
+    ++sample.peers;
+  }
+  if (all.intervals < kLeastIntervals || all.packets < kLeastPackets) return std::nullopt;
+  sample.span = all.intervals * kIntervalLength;
+  sample.loss = static_cast<double>(all.lost) / static_cast<double>(all.packets);
+  sample.probe_loss /= sample.peers;
+  return sample;
+}
+
+/// The least of the site's own line, and of the lines to all the sites that it sends to, together.
+double LimitKeeper::stated_rate(Path path, const Watch& watch) const {
+  const Show& show = node_.show();
+  if (show.capacities.empty()) return kNoLimit;
+  const auto stated = [&](Id from, Id to) {
+    const auto* paths = lookup(show.capacities, std::pair(from, to));
+    const double* mbps = paths != nullptr ? lookup(*paths, path) : nullptr;
+    return mbps != nullptr ? kMediaShare * bytes_in(*mbps, 1s) : kNoLimit;
+  };
+  std::set<Id> sites;
+  for (const auto& [id, peer] : watch.peers) sites.insert(show.nodes.at(id).site);
+  const Id here = node_.self().site;
+  double far = sites.empty() ? kNoLimit : 0;
+  for (const Id site : sites) far += std::min(stated(here, site), stated(Id{}, site));
+  return std::min(stated(here, Id{}), far);
+}
+
+std::vector<Path> LimitKeeper::poll(MonoTime now) {
+  std::vector<Path> explained;
+  if (now < next_look_) return explained;
+  next_look_ = now + kLookPeriod;
+  for (Path path = 1; path <= kMaxPaths; ++path) {
+    Watch& watch = paths_.at(path);
+    std::erase_if(watch.peers, [&](const auto& peer) {
+      return now - peer.second.last_sent > kIdleAfter || !node_.show().nodes.contains(peer.first);
+    });
+    if (const auto sample = take_sample(now, path, watch)) {
+      const LimitFinder::Change change = watch.finder.add(now, *sample);
+      watch.sampled = now;
+      if (change == LimitFinder::Change::kTrying) watch.changed = now;
+      if (change == LimitFinder::Change::kHelped) explained.push_back(path);
+      for (auto& [id, peer] : watch.peers) peer.tally = {};
+    }
+    if (watch.finder.is_suspicious()) {
+      for (const auto& [id, peer] : watch.peers) node_.keep(now, id, Attention::kActive);
+    }
+    const double rate = std::min(stated_rate(path, watch), watch.finder.rate().value_or(kNoLimit));
+    limits_.at(path).bytes_per_second = std::isinf(rate) ? 0 : rate;
+    limits_.at(path).sends_singly = watch.finder.sends_singly();
+  }
+  return explained;
+}
+
+void LimitKeeper::report(Status& status) const {
+  for (Path path = 1; path <= kMaxPaths; ++path) {
+    const LimitFinder& finder = paths_.at(path).finder;
+    const std::string number = std::to_string(path);
+    const double rate = limits_.at(path).bytes_per_second;
+    if (rate > 0) status.add("media_path_limit_bytes_per_second", {{"path", number}}, rate);
+    if (!finder.has_found_policer() && !finder.has_lost_batches()) continue;
+    const std::string trouble =
+        finder.has_found_policer()
+            ? fmt::format(
+                  "drops media that comes too fast, as a policer does, so it is paced at {:.0f} Mbit/s.",
+                  mbps_of(rate))
+            : "loses packets that leave in batches, so they leave singly. Suspect segmentation offload "
+              "(GSO).";
+    for (const auto& [id, peer] : paths_.at(path).peers) {
+      const std::string name = node_.show().name_of(id);
+      status.alarm("path_limited", name, fmt::format("Path {} to {} {}", path, name, trouble), number);
+    }
+  }
+}
+
+}  // namespace framelock
