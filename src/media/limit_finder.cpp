@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "link/path_watch.h"
 
@@ -29,42 +30,49 @@ constexpr Duration kLongestSinglyFor = 1h;
 
 /// A frame leaves in three quarters of a period, so this rate makes none later.
 constexpr double kSmoothRate = 4.0 / 3;
+/// Spare protection multiplies a path's load by up to this.
+constexpr double kMostProtection = 2.6;
 constexpr double kMargin = 0.95;
 constexpr double kLeastRate = 125e3;
 
-/// After a cut the rate holds, and then grows by a share each second, until it is `lifted_at` times the load.
-struct Growth {
-  Duration hold;
-  double share;
-  double lifted_at;
-};
-/// Loss may have ended by itself just as a remedy was tried, so a first finding is soon put to the test.
-constexpr Growth kUnconfirmed{1s, 0.3, 4};
-constexpr Growth kConfirmed{5s, 0.02, 16};
-/// The policer has gone, or been raised.
-constexpr Growth kLongClean{20s, 0.2, 16};
+/// After a cut the rate holds. That is brief at first, since the loss may have ended by itself, and grows
+/// each time that it returns.
+constexpr Duration kFirstHold = 1s;
+constexpr int kHoldGrowth = 6;
+constexpr Duration kLongestHold = 1min;
+/// Then it grows by a share each second, and the share itself grows. So it passes the old limit gently, and
+/// soon leaves one that has gone.
+constexpr double kGrowthEachSecond = 0.04;
+constexpr double kMostGrowth = 0.4;
+/// Times the load.
+constexpr double kLiftedAt = 4;
+/// A load that falls below this share has been shed, which may be all that ended its loss.
+constexpr double kSteadyLoad = 0.75;
+constexpr Duration kLeapShowsIn = 4s;
 constexpr Duration kRelapse = 1min;
 
 }  // namespace
 
 LimitFinder::Change LimitFinder::add(MonoTime now, const Sample& sample) {
   compare_with_probes(sample);
-  // What the shaper has dropped was never on the line.
-  const double on_line = std::min(sample.offered, rate_.value_or(sample.offered));
-  const double loss = on_line > 0 ? 1 - sample.offered * (1 - sample.loss) / on_line : sample.loss;
+  load_ = sample.offered;
   if (trial_ != Trial::kNone) {
-    if (loss < std::max(kHelpedShare * loss_before_, kLeastLoss / 2)) return keep(now);
+    if (trial_ != Trial::kSlowly && sample.offered < kSteadyLoad * offered_) return give_up(now);
+    if (sample.loss < std::max(kHelpedShare * loss_before_, kLeastLoss / 2)) return keep(now);
     return try_after(now, trial_, sample);
   }
   if (singly_until_ && now > *singly_until_) {
     singly_until_.reset();
     return Change::kTrying;
   }
-  if (rate_ && !sample.is_silent) return follow_policer(now, sample, loss);
+  if (rate_ && !sample.is_silent) return follow_policer(now, sample);
   if (now < next_trial_ || !spares_probes(sample)) return Change::kNone;
   loss_before_ = sample.loss;
+  offered_ = sample.offered;
   return try_after(now, Trial::kNone, sample);
 }
+
+bool LimitFinder::is_tight() const { return rate_ && *rate_ < std::min(offered_, kMostProtection * load_); }
 
 void LimitFinder::compare_with_probes(const Sample& sample) {
   if (sample.least_loss < kLeastLoss || (sample.has_queue && trial_ == Trial::kNone)) {
@@ -90,17 +98,21 @@ LimitFinder::Change LimitFinder::try_after(MonoTime now, Trial failed, const Sam
     trial_ = Trial::kSingly;
   } else if (failed < Trial::kSmoothly && may_be_policed) {
     trial_ = Trial::kSmoothly;
-    offered_ = sample.offered;
     rate_ = std::max(kSmoothRate * sample.offered, kLeastRate);
   } else if (failed == Trial::kSmoothly && may_be_policed) {
     trial_ = Trial::kSlowly;
     rate_ = std::max(kMargin * sample.offered * (1 - sample.loss), kLeastRate);
   } else {
-    trial_ = Trial::kNone;
-    rate_.reset();
-    lossy_samples_ = 0;
-    next_trial_ = now + kRestAfterFailure;
+    return give_up(now + kRestAfterFailure);
   }
+  return Change::kTrying;
+}
+
+LimitFinder::Change LimitFinder::give_up(MonoTime until) {
+  trial_ = Trial::kNone;
+  rate_.reset();
+  lossy_samples_ = 0;
+  next_trial_ = until;
   return Change::kTrying;
 }
 
@@ -109,46 +121,56 @@ LimitFinder::Change LimitFinder::keep(MonoTime now) {
     singly_for_ = std::clamp(4 * singly_for_, kFirstSinglyFor, kLongestSinglyFor);
     singly_until_ = now + singly_for_;
   }
-  is_confirmed_ = trial_ == Trial::kSlowly || now < lifted_ + kRelapse;
+  if (now > lifted_ + kRelapse) hold_ = {};
+  hold_ = std::clamp(kHoldGrowth * hold_, kFirstHold * (trial_ == Trial::kSlowly ? kHoldGrowth : 1),
+                     kLongestHold);
   trial_ = Trial::kNone;
   lossy_samples_ = 0;
   loss_before_ = 0;
+  leapt_from_.reset();
   last_cut_ = now;
   return Change::kHelped;
 }
 
-LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& sample, double loss) {
+LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& sample) {
   const double rate = rate_.value_or(kLeastRate);
   offered_ = std::max(offered_, sample.offered);
   // Loss that also takes the probes, or spares a peer, is not the policer's.
-  if (loss - sample.probe_loss > kLeastLoss && sample.least_loss > kLeastLoss) {
-    // Nor is loss that a cut has not eased. The rate goes back to what it was.
-    if (loss_before_ > 0 && loss > (1 + kHelpedShare) / 2 * loss_before_) {
-      rate_ = rate / (kMargin * (1 - loss_before_));
-      loss_before_ = 0;
-      next_trial_ = now + kRestAfterFailure;
-      return Change::kTrying;
-    }
-    if (now >= next_trial_) {
-      loss_before_ = std::min(loss, kLossOfBatches);
-      rate_ = std::max(kMargin * rate * (1 - loss_before_), kLeastRate);
-      is_confirmed_ = true;
-      last_cut_ = now;
-      return Change::kTrying;
-    }
-  } else if (loss_before_ > 0) {
+  if (sample.loss - sample.probe_loss > kLeastLoss && sample.least_loss > kLeastLoss) {
+    if (now >= next_trial_) return cut(now, rate, sample.loss);
+  } else {
     loss_before_ = 0;
-    return Change::kHelped;
   }
-  const Growth& growth = !is_confirmed_                      ? kUnconfirmed
-                         : now - last_cut_ < kLongClean.hold ? kConfirmed
-                                                             : kLongClean;
-  if (now - last_cut_ > growth.hold) rate_ = rate * (1 + growth.share * to_seconds(sample.span));
-  if (rate > growth.lifted_at * offered_) {
+  if (now < last_cut_ + hold_) return Change::kNone;
+  // To creep past a policer would cost frames that have no spare protection. So that returns in one step.
+  if (is_tight()) {
+    leapt_from_ = leapt_from_.value_or(rate);
+    rate_ = std::min(offered_, kMostProtection * load_);
+    return Change::kNone;
+  }
+  const double growth = std::min(kGrowthEachSecond * to_seconds(now - last_cut_ - hold_), kMostGrowth);
+  rate_ = rate * (1 + growth * to_seconds(std::min<Duration>(sample.span, 1s)));
+  if (rate > kLiftedAt * offered_) {
     rate_.reset();
     lifted_ = now;
   }
   return Change::kNone;
+}
+
+LimitFinder::Change LimitFinder::cut(MonoTime now, double rate, double loss) {
+  // Loss that a cut has not eased is not the policer's either, so that cut is taken back.
+  if (loss_before_ > 0 && loss > (1 + kHelpedShare) / 2 * loss_before_) {
+    rate_ = rate / (kMargin * (1 - std::exchange(loss_before_, 0)));
+    next_trial_ = now + kRestAfterFailure;
+    return Change::kTrying;
+  }
+  const bool has_just_leapt = leapt_from_ && now < last_cut_ + hold_ + kLeapShowsIn;
+  if (now > last_cut_ + hold_) hold_ = std::min(kHoldGrowth * hold_, kLongestHold);
+  loss_before_ = std::min(loss, kLossOfBatches);
+  rate_ = has_just_leapt ? leapt_from_ : std::max(kMargin * rate * (1 - loss_before_), kLeastRate);
+  leapt_from_.reset();
+  last_cut_ = now;
+  return Change::kTrying;
 }
 
 }  // namespace framelock

@@ -13,7 +13,7 @@ class LimitFinder {
   /// What became of the media that was sent on the path over a span, since the last change.
   struct Sample {
     Duration span{};
-    double offered = 0;  ///< Bytes a second.
+    double offered = 0;  ///< To the line, in bytes a second.
     double loss = 0;
     double least_loss = 0;  ///< On the way to any one peer. A line's trouble touches them all.
     double probe_loss = 0;  ///< As in PathHealth, and the mean of the peers.
@@ -34,6 +34,8 @@ class LimitFinder {
   bool sends_singly() const { return trial_ == Trial::kSingly || has_lost_batches(); }
   bool has_found_policer() const { return rate_ && trial_ == Trial::kNone; }
   bool has_lost_batches() const { return singly_until_.has_value(); }
+  /// The rate has no room for the load that met the policer, nor for spare protection on the present one.
+  bool is_tight() const;
   /// It needs the probes of an active link.
   bool is_suspicious() const { return lossy_samples_ > 0; }
 
@@ -43,8 +45,10 @@ class LimitFinder {
   void compare_with_probes(const Sample& sample);
   bool spares_probes(const Sample& sample) const;
   Change try_after(MonoTime now, Trial failed, const Sample& sample);
+  Change give_up(MonoTime until);
   Change keep(MonoTime now);
-  Change follow_policer(MonoTime now, const Sample& sample, double loss);
+  Change follow_policer(MonoTime now, const Sample& sample);
+  Change cut(MonoTime now, double rate, double loss);
 
   int lossy_samples_ = 0;           ///< In a row.
   double expected_probe_loss_ = 0;  ///< If they fared as media does.
@@ -57,9 +61,11 @@ class LimitFinder {
   Duration singly_for_{};
 
   std::optional<double> rate_;
-  double offered_ = 0;         ///< The most, since the policer was found.
-  bool is_confirmed_ = false;  ///< Loss has come and gone with the rate more than once.
+  double offered_ = 0;                ///< The most, since the trial began.
+  double load_ = 0;                   ///< As last offered.
+  std::optional<double> leapt_from_;  ///< The rate that was tight.
   MonoTime last_cut_;
+  Duration hold_{};  ///< After a cut, before the rate grows.
   MonoTime lifted_ = MonoTime::min();
 };
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "media/limit_finder.h"
 #include "media/traffic_log.h"
 
 namespace framelock {
@@ -24,30 +25,62 @@ double mbps_of(double bytes_per_second) { return bytes_per_second / bytes_in(1, 
 
 }  // namespace
 
+struct LimitKeeper::Watch {
+  struct Peer {
+    Tally tally;
+    MonoTime last_sent;
+  };
+
+  std::optional<LimitFinder::Sample> sample(MonoTime now, Node& node, const BlockedPaths& blocked, Path path);
+  /// In bytes a second, or infinity.
+  double stated_rate(const Node& node, Path path) const;
+  void begin_sample(MonoTime now) {
+    sampled = now;
+    for (auto& [id, peer] : peers) peer.tally = {};
+  }
+
+  LimitFinder finder;
+  std::map<Id, Peer> peers;            ///< That are being sent to.
+  MonoTime changed = MonoTime::min();  ///< What was sent before this is no evidence.
+  MonoTime sampled;
+};
+
+LimitKeeper::LimitKeeper(Node& node, const BlockedPaths& blocked, PathLimits& limits)
+    : node_(node), blocked_(blocked), limits_(limits), paths_(kMaxPaths + 1) {}
+LimitKeeper::~LimitKeeper() = default;
+
+void LimitKeeper::note_sent(MonoTime now, Id peer, Path path) { paths_.at(path).peers[peer].last_sent = now; }
+
 void LimitKeeper::add(Id peer, Path path, ShowTime begin, const Tally& interval) {
   Watch& watch = paths_.at(path);
-  Peer* known = lookup(watch.peers, peer);
+  Watch::Peer* known = lookup(watch.peers, peer);
   if (known == nullptr || node_.timebase().mono(begin) < watch.changed) return;
   Tally& tally = known->tally;
   tally = {tally.intervals + interval.intervals, tally.packets + interval.packets,
            tally.bytes + interval.bytes, tally.lost + interval.lost, tally.has_queue || interval.has_queue};
 }
 
-std::optional<LimitFinder::Sample> LimitKeeper::take_sample(MonoTime now, Path path, Watch& watch) {
-  if (watch.peers.empty()) return std::nullopt;
-  const auto is_silent = [&](const auto& peer) { return blocked_.silence(peer.first, path) > kSilentAfter; };
-  if (watch.changed < now - kSilentAfter && std::ranges::all_of(watch.peers, is_silent))
+std::optional<LimitFinder::Sample> LimitKeeper::Watch::sample(MonoTime now, Node& node,
+                                                              const BlockedPaths& blocked, Path path) {
+  // An outage is reported long after its probes are back.
+  if (std::ranges::none_of(peers,
+                           [&](const auto& peer) { return node.link(now, peer.first).paths.at(path).up; })) {
+    changed = now;
+    begin_sample(now);
+    return std::nullopt;
+  }
+  const auto is_silent = [&](const auto& peer) { return blocked.silence(peer.first, path) > kSilentAfter; };
+  if (changed < now - kSilentAfter && std::ranges::all_of(peers, is_silent))
     return {{.loss = 1, .least_loss = 1, .is_silent = true}};
 
   LimitFinder::Sample sample{.least_loss = 1};
   Tally all;
-  for (const auto& [id, peer] : watch.peers) {
+  for (const auto& [id, peer] : peers) {
     const Tally& tally = peer.tally;
-    const PathHealth& probes = node_.link(now, id).paths.at(path);
+    const PathHealth& probes = node.link(now, id).paths.at(path);
     if (!probes.up) continue;
     // Each peer's reports come in their own time, and one may have stopped.
-    if (tally.intervals == 0 && now - std::max(watch.sampled, watch.changed) < kIdleAfter)
-      return std::nullopt;
+    if (tally.intervals == 0 && now - std::max(sampled, changed) < kIdleAfter) return std::nullopt;
     if (tally.packets == 0) continue;
     all.intervals = std::max(all.intervals, tally.intervals);
     all.packets += tally.packets;
@@ -67,8 +100,8 @@ std::optional<LimitFinder::Sample> LimitKeeper::take_sample(MonoTime now, Path p
 }
 
 /// The least of the site's own line, and of the lines to all the sites that it sends to, together.
-double LimitKeeper::stated_rate(Path path, const Watch& watch) const {
-  const Show& show = node_.show();
+double LimitKeeper::Watch::stated_rate(const Node& node, Path path) const {
+  const Show& show = node.show();
   if (show.capacities.empty()) return kNoLimit;
   const auto stated = [&](Id from, Id to) {
     const auto* paths = lookup(show.capacities, std::pair(from, to));
@@ -76,8 +109,8 @@ double LimitKeeper::stated_rate(Path path, const Watch& watch) const {
     return mbps != nullptr ? kMediaShare * bytes_in(*mbps, 1s) : kNoLimit;
   };
   std::set<Id> sites;
-  for (const auto& [id, peer] : watch.peers) sites.insert(show.nodes.at(id).site);
-  const Id here = node_.self().site;
+  for (const auto& [id, peer] : peers) sites.insert(show.nodes.at(id).site);
+  const Id here = node.self().site;
   double far = sites.empty() ? kNoLimit : 0;
   for (const Id site : sites) far += std::min(stated(here, site), stated(Id{}, site));
   return std::min(stated(here, Id{}), far);
@@ -92,22 +125,24 @@ std::vector<Path> LimitKeeper::poll(MonoTime now) {
     std::erase_if(watch.peers, [&](const auto& peer) {
       return now - peer.second.last_sent > kIdleAfter || !node_.show().nodes.contains(peer.first);
     });
-    if (const auto sample = take_sample(now, path, watch)) {
+    if (const auto sample = watch.sample(now, node_, blocked_, path)) {
       const LimitFinder::Change change = watch.finder.add(now, *sample);
-      watch.sampled = now;
+      watch.begin_sample(now);
       if (change == LimitFinder::Change::kTrying) watch.changed = now;
-      if (change == LimitFinder::Change::kHelped) explained.push_back(path);
-      for (auto& [id, peer] : watch.peers) peer.tally = {};
+      if (change == LimitFinder::Change::kHelped || watch.finder.has_found_policer())
+        explained.push_back(path);
     }
     if (watch.finder.is_suspicious()) {
       for (const auto& [id, peer] : watch.peers) node_.keep(now, id, Attention::kActive);
     }
-    const double rate = std::min(stated_rate(path, watch), watch.finder.rate().value_or(kNoLimit));
+    const double rate = std::min(watch.stated_rate(node_, path), watch.finder.rate().value_or(kNoLimit));
     limits_.at(path).bytes_per_second = std::isinf(rate) ? 0 : rate;
     limits_.at(path).sends_singly = watch.finder.sends_singly();
   }
   return explained;
 }
+
+bool LimitKeeper::is_tight(Path path) const { return paths_.at(path).finder.is_tight(); }
 
 void LimitKeeper::report(Status& status) const {
   for (Path path = 1; path <= kMaxPaths; ++path) {

@@ -49,6 +49,7 @@ void PathMonitor::collect(MonoTime now) {
       PathTraffic& traffic = peer->paths[count.path];
       traffic.sent.add(count.interval, count.packets);
       traffic.sent_bytes.add(count.interval, count.bytes);
+      traffic.dropped.add(count.interval, count.dropped);
       traffic.bytes_sent += count.bytes;
     }
     limits_.note_sent(now, count.peer, count.path);
@@ -58,13 +59,13 @@ void PathMonitor::collect(MonoTime now) {
   for (const Path path : limits_.poll(now)) forget_loss(now, path);
 }
 
-/// More parity would only have fed a policer.
+/// More parity would only feed a policer, so it is added only for the loss that probes meet too.
 void PathMonitor::forget_loss(MonoTime now, Path path) {
   for (auto& [site, peers] : sites_) {
     for (auto& [id, peer] : peers) {
       if (PathTraffic* traffic = lookup(peer.paths, path)) {
-        traffic->usual_loss = {};
-        traffic->last_full = now;
+        LossRate& usual = traffic->usual_loss;
+        usual.lost = std::min(usual.lost, usual.sent * node_.link(now, id).paths.at(path).loss);
       }
     }
   }
@@ -100,7 +101,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
     if (const auto passage = settles ? traffic.settle(now, *report->interval, news) : std::nullopt)
       passages.push_back(*passage);
     if (settles) {
-      const std::uint32_t sent = traffic.sent[*report->interval];
+      const std::uint32_t sent = traffic.sent[*report->interval] - traffic.dropped[*report->interval];
       limits_.add(message.from, path, start_of(*report->interval, node_.timebase().show(now)),
                   {1, sent, traffic.sent_bytes[*report->interval], sent - std::min(sent, news.packets),
                    now - traffic.last_full < kSettlingTime});
@@ -136,15 +137,19 @@ std::optional<JointTrouble::Passage> PathMonitor::PathTraffic::settle(MonoTime n
                                                                       const PathReport& news) {
   const std::uint32_t count = sent[interval];
   const std::uint32_t lost = count - std::min(count, news.packets);
-  packets_settled += count;
-  packets_lost += lost;
+  // What the shaper dropped is a sign of a full path, but no loss of the line's.
+  const std::uint32_t on_line = count - dropped[interval];
+  const std::uint32_t lost_on_line = on_line - std::min(on_line, news.packets);
+  packets_settled += on_line;
+  packets_lost += lost_on_line;
   // A full path loses a part of every interval. An outage takes all of some, and a part of two at most,
   // so loss beside a silence counts only once it has lasted for three.
   const double share = lost < count ? loss_share(lost, count) : 0;
   recent_losses = {share, recent_losses[0], recent_losses[1]};
   recent_loss = news.is_unbroken ? share : std::ranges::min(recent_losses);
   // An outage is not usual loss: the path or peer is soon left out.
-  if (now - last_full > kSettlingTime && 2 * lost < count) usual_loss.add(lost, count, kLossMemoryPackets);
+  if (now - last_full > kSettlingTime && 2 * lost < count)
+    usual_loss.add(lost_on_line, on_line, kLossMemoryPackets);
 
   if (loss_share(lost, count) > kOutageLoss) return {{Duration::max(), true}};
   if (lost == count) return std::nullopt;
@@ -198,7 +203,7 @@ std::array<PathLoad, kMaxPaths + 1> PathMonitor::loads(MonoTime now, Id site) co
       PathLoad& load = loads.at(path);
       load = {true, load.in_use ? std::min(load.queue, traffic.queue) : traffic.queue,
               load.in_use ? std::min(load.recent_loss, traffic.recent_loss) : traffic.recent_loss,
-              is_at_ports};
+              is_at_ports, limits_.is_tight(path)};
     }
   }
   return loads;

@@ -14,6 +14,7 @@ struct PathLoad {
   Duration queue{};
   double recent_loss = 0;
   bool is_at_ports = false;  ///< The queue is at the ports of the site's own machines.
+  bool is_tight = false;     ///< As in LimitFinder.
 
   bool is_clear() const { return queue < kFullQueue / 4 && recent_loss < 0.05; }
 };
@@ -56,7 +57,8 @@ class PathMonitor {
   struct PathTraffic {
     IntervalCounts sent;
     IntervalCounts sent_bytes;
-    MediaWay way;  ///< As of its peer's last report.
+    IntervalCounts dropped;  ///< Those of `sent` that the shaper had no room for.
+    MediaWay way;            ///< As of its peer's last report.
     Duration queue{};
     Duration usual_way = kMaxDelay;  ///< It falls at once, and rises slowly.
     MonoTime heard;

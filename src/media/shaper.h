@@ -18,6 +18,7 @@ struct PathLimit {
   std::atomic<double> bytes_per_second = 0;        ///< With IP and UDP headers. 0 is no limit.
   std::atomic<bool> sends_singly = false;          ///< Batches do not get through.
   std::atomic<MonoTime> free_at{MonoTime::min()};  ///< When what has left would have, at just that rate.
+  std::atomic<std::size_t> held_bytes = 0;
 };
 using PathLimits = std::array<PathLimit, kMaxPaths + 1>;
 
@@ -33,8 +34,9 @@ class Shaper {
 
   /// Call it at the start of each turn.
   void set_time(MonoTime now) { now_ = now; }
-  /// A batch that is within its path's limit leaves at once, uncopied.
-  void send(const Batch& batch);
+  /// A batch that is within its path's limit leaves at once, uncopied. Returns how many packets it has
+  /// dropped.
+  std::size_t send(const Batch& batch);
   /// Sends what has had its wait, and returns when to be called next.
   MonoTime flush();
 
@@ -44,7 +46,6 @@ class Shaper {
     Buffer bytes;
     std::size_t packet_bytes = 0;
     std::size_t sent_bytes = 0;
-    MonoTime since;
   };
 
   /// Sends as many of the first packets as the limit allows now, and returns their bytes.

@@ -34,7 +34,8 @@ struct TrafficCount {
   std::int32_t least_us = std::numeric_limits<std::int32_t>::max();
   std::int32_t most_us = std::numeric_limits<std::int32_t>::min();
   bool ends_silence = false;  ///< Nothing that was sent for a good while before one of them has come.
-  std::uint32_t bytes = 0;    ///< For those that are sent, with IP and UDP headers.
+  std::uint32_t bytes = 0;    ///< Of those that the shaper lets out, with IP and UDP headers.
+  std::uint32_t dropped = 0;  ///< Those of `packets` that the shaper had no room for.
 };
 
 /// What workers tell the control thread of the packets that go one way.
@@ -52,11 +53,14 @@ class TrafficLog {
     if (last_flush_ != MonoTime{}) to_control_.standstills.post(standstill);
   }
 
-  void add_sent(Id peer, const Batch& batch, std::uint32_t sent_us, std::uint32_t packets) {
+  void add_sent(Id peer, const Batch& batch, std::uint32_t sent_us, std::uint32_t packets,
+                std::uint32_t dropped) {
     if (batch.path == kLan) return;
     TrafficCount& count = count_for(peer, batch.path, sent_us);
     count.packets += packets;
-    count.bytes += static_cast<std::uint32_t>(batch.bytes.size() + packets * header_bytes(batch.peer));
+    count.dropped += dropped;
+    count.bytes +=
+        static_cast<std::uint32_t>((packets - dropped) * (batch.packet_bytes + header_bytes(batch.peer)));
   }
 
   /// A packet's delay is believed only if it is the newest on its path, and authentic. Otherwise one flipped

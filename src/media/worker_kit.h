@@ -47,9 +47,9 @@ struct WorkerKit {
   /// Sends packets that bear the same time as the encryptor's.
   void send(Id peer, const Batch& batch) {
     const auto packets = static_cast<std::uint32_t>(batch.bytes.size() / batch.packet_bytes);
-    shaper.send(batch);
+    const auto dropped = static_cast<std::uint32_t>(shaper.send(batch));
     counters.add(Count::kPacketsSent, packets);
-    sent.add_sent(peer, batch, encryptor.header().sent_us, packets);
+    sent.add_sent(peer, batch, encryptor.header().sent_us, packets, dropped);
   }
 
   Host& host;

@@ -66,7 +66,8 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
   if ((congestion.is_losing && !is_covered) || (is_queueing_ && has_outgrown_cut(demand)) ||
       queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
     on_overload(now, queue, demand, round_trip);
-  } else if (now >= next_step_ && !is_queueing_ && (!is_covered || is_a_path_clear)) {
+  } else if (now >= next_step_ && !is_queueing_ && (!is_covered || is_a_path_clear) &&
+             !(state_ == State::kLean && congestion.are_tight)) {
     on_calm(now, demand, is_a_path_clear);
   }
 }

@@ -63,6 +63,9 @@ Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration
     queueing_paths += is_queueing ? 1 : 0;
     found.is_losing |= is_losing;
   }
+  found.are_tight = found.paths > 0 && std::ranges::all_of(loads, [](const PathLoad& load) {
+                      return !load.in_use || load.is_tight;
+                    });
   was_congested_ = found.queue > 0ms;
   have_all_filled_ |= was_congested_ && queueing_paths == found.paths;
   if (!was_congested_ && std::exchange(have_all_filled_, false)) wary_until_ = now + kWariness;

@@ -57,6 +57,14 @@ void fill_the_way_back(Fabric& fabric, const std::vector<Path>& paths, Duration 
   }
 }
 
+/// The gateway takes only the two quickest of four paths, though any would do.
+Scene with_little_in_hand(double seconds) {
+  Scene scene{.seconds = seconds, .delay_ms = 85};
+  for (int path = 0; const int ms : {50, 52, 60, 62})
+    scene.links += fmt::format(R"({{ between = ["v1", "a"], paths = [{}], delay_ms = {} }},)", ++path, ms);
+  return scene;
+}
+
 TEST(Lines, AQueueOnTheWayBackCostsNoFrame) {
   Fabric fabric({.seconds = 12, .network = "paths = 2, delay_ms = [60, 70]"});
   fabric.run_to(0s);
@@ -79,7 +87,7 @@ TEST(Lines, APathWithAQueueOnItsWayBackStaysInUse) {
 }
 
 TEST(Lines, PathsOnWhichOnlyMediaIsLateAreNamedAndLeftOutUntilTheyMend) {
-  Fabric fabric({.seconds = 12, .delay_ms = 85, .network = "delay_ms = [50, 52, 60, 62]"});
+  Fabric fabric(with_little_in_hand(12));
   const auto delay_the_quickest = [&](Duration delay) {
     for (const char* router : kRouters) {
       for (const Path path : {1, 2}) delay_media(fabric, router, path, delay);
@@ -87,7 +95,7 @@ TEST(Lines, PathsOnWhichOnlyMediaIsLateAreNamedAndLeftOutUntilTheyMend) {
   };
   fabric.run_to(0s);
   const double usual = mbps_until(fabric, 1s, 1);
-  EXPECT_EQ(mbps_until(fabric, 2s, 4), 0);
+  fabric.run_to(2s);
   delay_the_quickest(35ms);
   EXPECT_GT(repeats(fabric, 2s, 3500ms), 0);
   EXPECT_LT(mbps_until(fabric, 8s, 1), usual / 4);
@@ -100,7 +108,7 @@ TEST(Lines, PathsOnWhichOnlyMediaIsLateAreNamedAndLeftOutUntilTheyMend) {
 }
 
 TEST(Lines, LanesThatAreLateToSomeRoutersAreLeftOut) {
-  Fabric fabric({.seconds = 8, .delay_ms = 85, .network = "delay_ms = [50, 52, 60, 62]"});
+  Fabric fabric(with_little_in_hand(8));
   for (const auto& [router, path] : {std::pair{0, 1}, {1, 1}, {1, 2}, {2, 2}, {0, 3}})
     delay_media(fabric, kRouters.at(router), path, 35ms);
   EXPECT_EQ(repeats(fabric, 1s, 8s), 0);

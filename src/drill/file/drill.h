@@ -88,6 +88,7 @@ struct LinkSpec {
   Links links;
   std::optional<Range<Duration>> delay;
   std::optional<Range<Duration>> return_delay;
+  std::optional<double> capacity_mbps;  ///< What the show file states. Only a `limit` enforces one.
   std::optional<Duration> jitter;
   std::optional<double> loss;
   std::optional<double> loss_burst;

@@ -234,6 +234,7 @@ LinkSpec read_link(const Setting& table, const Drill& drill) {
   LinkSpec spec{.links = read_between(table, drill)};
   if (const auto delay = table["delay_ms"]) spec.delay = read_range(delay, 0ms, kMaxLinkDelay);
   if (const auto delay = table["return_delay_ms"]) spec.return_delay = read_range(delay, 0ms, kMaxLinkDelay);
+  if (const auto capacity = table["capacity_mbps"]) spec.capacity_mbps = capacity.number(0.01, 1e7);
   if (const auto jitter = table["jitter_ms"]) spec.jitter = jitter.milliseconds(0ms, kMaxLinkDelay);
   if (const auto loss = table["loss"]) spec.loss = loss.number(0, 1);
   if (const auto burst = table["loss_burst"]) spec.loss_burst = burst.number(1, kMaxLossBurst);

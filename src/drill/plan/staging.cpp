@@ -265,6 +265,15 @@ std::string Staging::links_text(const Lineup& lineup) const {
     text += fmt::format("\n[[link]]\nbetween = {}\ndelay_ms = [{}]\n", quote(between), fmt::join(out, ", "));
     if (back != out) text += fmt::format("return_delay_ms = [{}]\n", fmt::join(back, ", "));
   }
+  for (const LinkSpec& spec : drill_.links) {
+    const Links& links = spec.links;
+    if (!spec.capacity_mbps || lineup.absent_sites.contains(links.first) ||
+        lineup.absent_sites.contains(links.second))
+      continue;
+    text += fmt::format("\n[[link]]\nbetween = {}\ncapacity_mbps = {}\n",
+                        quote(std::vector{links.first, links.second}), *spec.capacity_mbps);
+    if (!links.paths.empty()) text += fmt::format("paths = [{}]\n", fmt::join(links.paths, ", "));
+  }
   return text;
 }
 
