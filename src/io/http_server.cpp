@@ -249,6 +249,12 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     co_await beast::http::async_write(stream_, message, asio::use_awaitable);
   }
 
+  /// Asio would undo its own option as it destroys the socket.
+  void set_reset_on_close(bool resets) {
+    const ::linger option{.l_onoff = resets ? 1 : 0};
+    setsockopt(tcp().native_handle(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+  }
+
   /// In chunks, so that a client can tell a whole body from one that was broken off (RFC 9112 7.1). It never
   /// announces a close, after which some clients take any end for a whole one. Returns whether it was whole.
   /// HTTP/1.0 has no chunks (RFC 9112 6.1). There a close ends a whole body, and a reset any other.
@@ -259,7 +265,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     head.chunked(in_chunks);
     if (!in_chunks) {
       head.keep_alive(false);
-      tcp().set_option(Tcp::socket::linger(true, 0));
+      set_reset_on_close(true);
     }
     beast::http::response_serializer<beast::http::empty_body> serializer(head);
     allow(kResponseTime);
@@ -288,7 +294,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
       co_await asio::async_write(stream_, last, asio::use_awaitable);
       co_return true;
     }
-    tcp().set_option(Tcp::socket::linger(false, 0));
+    set_reset_on_close(false);
     if constexpr (std::is_same_v<Stream, DatedTls>) {
       beast::error_code unanswered;
       co_await stream_.async_shutdown(into(unanswered));

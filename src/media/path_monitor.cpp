@@ -59,13 +59,15 @@ void PathMonitor::collect(MonoTime now) {
   for (const Path path : limits_.poll(now)) forget_loss(now, path);
 }
 
-/// More parity would only feed a policer, so it is added only for the loss that probes meet too.
+/// More parity would only feed a policer, so it is added only for the loss that probes meet too, and not
+/// while packets queue.
 void PathMonitor::forget_loss(MonoTime now, Path path) {
   for (auto& [site, peers] : sites_) {
     for (auto& [id, peer] : peers) {
       if (PathTraffic* traffic = lookup(peer.paths, path)) {
         LossRate& usual = traffic->usual_loss;
-        usual.lost = std::min(usual.lost, usual.sent * node_.link(now, id).paths.at(path).loss);
+        const double most = traffic->queue > kFullQueue ? 0 : node_.link(now, id).paths.at(path).loss;
+        usual.lost = std::min(usual.lost, usual.sent * most);
       }
     }
   }
