@@ -25,6 +25,8 @@ The last column names what a later entry has replaced.
 | [congestion-machine](congestion-machine.md) | Rare seeds whose causes lay outside congestion control, and a twin that was kept out. | |
 | [start-of-a-squeeze](start-of-a-squeeze.md) | Why cuts cost frames when a venue's paths filled: four causes, of which late news was the least. | |
 | [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
+| [media-ways](media-ways.md) | Planning by the one-way time that media takes, where probes are no guide. | |
+| [policers](policers.md) | A shaper that turns a policer into a queue, how one is found, and batches that vanish. | |
 | [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
 | [world-saturday](world-saturday.md) | How far the target got, why two stops at once lose frames, and what its slices need. | |
 | [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
