@@ -3,6 +3,7 @@
 
 #include "media/blocked_paths.h"
 #include "media/joint_trouble.h"
+#include "media/limit_keeper.h"
 #include "media/narrowing.h"
 #include "media/receiver_report.h"
 
@@ -13,13 +14,15 @@ struct PathLoad {
   Duration queue{};
   double recent_loss = 0;
   bool is_at_ports = false;  ///< The queue is at the ports of the site's own machines.
+  bool is_tight = false;     ///< As in LimitFinder.
 
   bool is_clear() const { return queue < kFullQueue / 4 && recent_loss < 0.05; }
 };
 
 class PathMonitor {
  public:
-  PathMonitor(Node& node, TrafficNews& sent) : node_(node), sent_(sent) {}
+  PathMonitor(Node& node, TrafficNews& sent, PathLimits& limits)
+      : node_(node), sent_(sent), limits_(node, blocked_, limits) {}
 
   /// Takes in the workers' counts. Call it several times a second.
   void collect(MonoTime now);
@@ -34,6 +37,7 @@ class PathMonitor {
   /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all. If
   /// several have full ports, it takes the best of those.
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
+  MediaWays ways(MonoTime now, const NodeConfig& peer) const;
   /// As JointTrouble::has_exceeded, on the way to any node of the site.
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;
   /// Whether two of the site's nodes say so. One alone is covered for by the others.
@@ -52,6 +56,9 @@ class PathMonitor {
   };
   struct PathTraffic {
     IntervalCounts sent;
+    IntervalCounts sent_bytes;
+    IntervalCounts dropped;  ///< Those of `sent` that the shaper had no room for.
+    MediaWay way;            ///< As of its peer's last report.
     Duration queue{};
     Duration usual_way = kMaxDelay;  ///< It falls at once, and rises slowly.
     MonoTime heard;
@@ -61,6 +68,7 @@ class PathMonitor {
     LossRate usual_loss;
     std::uint64_t packets_settled = 0;
     std::uint64_t packets_lost = 0;
+    std::uint64_t bytes_sent = 0;
 
     /// Empty if nothing was sent on it.
     std::optional<JointTrouble::Passage> settle(MonoTime now, Interval interval, const PathReport& news);
@@ -75,6 +83,7 @@ class PathMonitor {
     MonoTime heard;
   };
   Peer* peer_of(Id node);
+  void forget_loss(MonoTime now, Path path);
   /// `passages` are of the report's interval, if that is newly settled.
   void note_joint_trouble(MonoTime now, Peer& peer, const ReceiverReport& report,
                           const std::vector<JointTrouble::Passage>* passages) const;
@@ -84,6 +93,7 @@ class PathMonitor {
   RecentStandstills standstills_;
   std::map<Id, std::map<Id, Peer>> sites_;
   BlockedPaths blocked_{node_};
+  LimitKeeper limits_;
   bool has_unrest_ = false;
 };
 

@@ -88,6 +88,7 @@ struct LinkSpec {
   Links links;
   std::optional<Range<Duration>> delay;
   std::optional<Range<Duration>> return_delay;
+  std::optional<double> capacity_mbps;  ///< What the show file states. Only a `limit` enforces one.
   std::optional<Duration> jitter;
   std::optional<double> loss;
   std::optional<double> loss_burst;
@@ -179,6 +180,7 @@ struct Event {
   double share = 0;   ///< `share` or `loss`.
   double loss_burst = 1;
   double mbps = 0;
+  double burst_bytes = 0;
   Disk disk = Disk::kKept;
   bool gently = false;  ///< A kill by SIGTERM, as for an upgrade.
   int switches = 0;

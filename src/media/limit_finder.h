@@ -1,0 +1,72 @@
+// Finds what holds media back on a path that has no queue and passes probes: a policer, or batches that
+// vanish. It tries each remedy in turn, and keeps the one that helps. docs/congestion.md has the rules.
+#pragma once
+
+#include <optional>
+
+#include "time/time.h"
+
+namespace framelock {
+
+class LimitFinder {
+ public:
+  /// What became of the media that was sent on the path over a span, since the last change.
+  struct Sample {
+    Duration span{};
+    double offered = 0;  ///< To the line, in bytes a second.
+    double loss = 0;
+    double least_loss = 0;  ///< On the way to any one peer. A line's trouble touches them all.
+    double probe_loss = 0;  ///< As in PathHealth, and the mean of the peers.
+    int peers = 0;
+    bool has_queue = false;
+    bool is_silent = false;  ///< For seconds, probes have passed and no media has.
+  };
+  enum class Change : std::uint8_t {
+    kNone,
+    kTrying,  ///< Earlier packets say nothing of how it goes now.
+    kHelped,  ///< The loss before this was no chance, and calls for no parity.
+  };
+
+  Change add(MonoTime now, const Sample& sample);
+
+  /// In bytes a second.
+  std::optional<double> rate() const { return rate_; }
+  bool sends_singly() const { return trial_ == Trial::kSingly || has_lost_batches(); }
+  bool has_found_policer() const { return rate_ && trial_ == Trial::kNone; }
+  bool has_lost_batches() const { return singly_until_.has_value(); }
+  /// The rate has no room for the load that met the policer, nor for spare protection on the present one.
+  bool is_tight() const;
+  /// It needs the probes of an active link.
+  bool is_suspicious() const { return lossy_samples_ > 0; }
+
+ private:
+  enum class Trial : std::uint8_t { kNone, kSingly, kSmoothly, kSlowly };
+
+  void compare_with_probes(const Sample& sample);
+  bool spares_probes(const Sample& sample) const;
+  Change try_after(MonoTime now, Trial failed, const Sample& sample);
+  Change give_up(MonoTime until);
+  Change keep(MonoTime now);
+  Change follow_policer(MonoTime now, const Sample& sample);
+  Change cut(MonoTime now, double rate, double loss);
+
+  int lossy_samples_ = 0;           ///< In a row.
+  double expected_probe_loss_ = 0;  ///< If they fared as media does.
+
+  Trial trial_ = Trial::kNone;
+  double loss_before_ = 0;  ///< Before the trial, or before the last cut if none has been clean since.
+  MonoTime next_trial_ = MonoTime::min();
+
+  std::optional<MonoTime> singly_until_;
+  Duration singly_for_{};
+
+  std::optional<double> rate_;
+  double offered_ = 0;                ///< The most, since the trial began.
+  double load_ = 0;                   ///< As last offered.
+  std::optional<double> leapt_from_;  ///< The rate that was tight.
+  MonoTime last_cut_;
+  Duration hold_{};  ///< After a cut, before the rate grows.
+  MonoTime lifted_ = MonoTime::min();
+};
+
+}  // namespace framelock
