@@ -78,8 +78,7 @@ void Destination::check_routes() {
   if (needs_sockets_ || setting_.from) return;
   try {
     needs_sockets_ = std::ranges::any_of(ways_, [&](const auto& way) {
-      return lacks_network(way.first) ||
-             routed_source(way.first, setting_.interface) != way.second.routed_from;
+      return routed_source(way.first, setting_.interface) != way.second.routed_from;
     });
   } catch (const std::system_error&) {
     needs_sockets_ = true;

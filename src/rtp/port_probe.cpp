@@ -24,6 +24,7 @@ void keep_errors(const UdpSocket& socket, int keeps) {
 
 /// The kernel gives none to a socket that is bound to a group, or to a broadcast address.
 bool gets_answers(const Address& bound) {
+  if (is_multicast(bound)) return false;
   return is_wildcard(bound) || is_loopback(bound) || !interface_with(bound).empty();
 }
 
@@ -91,7 +92,8 @@ bool PortProbe::passes_for_closed(MonoTime now, MonoTime arrival, const Address&
 
 void PortProbe::ask(MonoTime now, const Address& port, bool is_trial, const RtpInput& input,
                     const UdpSocket& socket) try {
-  if (questions_.empty() && !gets_answers(input.listen))
+  if (!needs_own_socket_) needs_own_socket_ = !gets_answers(input.listen);
+  if (*needs_own_socket_ && !own_socket_)
     own_socket_.emplace(Address{.v6 = port.v6}, UdpOptions{.interface = input.interface});
   const UdpSocket& asker = own_socket_ ? *own_socket_ : socket;
   questions_[port] = {now, is_trial};

@@ -55,7 +55,8 @@ class PortProbe {
 
   void ask(MonoTime now, const Address& port, bool is_trial, const RtpInput& input, const UdpSocket& socket);
 
-  std::optional<UdpSocket> own_socket_;  ///< If the input's would get no answer.
+  std::optional<bool> needs_own_socket_;  ///< Found once, since that lists the interfaces.
+  std::optional<UdpSocket> own_socket_;   ///< If the input's would get no answer.
   std::map<Address, Question> questions_;
   Trial trial_;
 };
