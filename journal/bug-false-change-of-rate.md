@@ -15,7 +15,7 @@ verdict stands only while it is seen. Its samples are kept meanwhile, so a momen
 
 **Cost.** A locked source that does change its rate, with unbroken timestamps and much jitter, may air some of the 3 s that the slow verdict takes.
 
-**Left.** `SoundRate.KnownBugALongQueue*`.
+**Left,** until [sound in doubt was held](sound-in-doubt.md).
 A queue that grows by 88 ms a second gives a free 48 kHz sound the very arrivals and timestamps of one at 44.1 kHz, so whatever silences the one within 350 ms silences the other.
 
 ## A stricter meter, tried and taken out

@@ -8,6 +8,6 @@
 
 **Not built.** Listening to netlink would be quicker, but is one more socket and parser for a quarter of a second.
 
-**Test.** `Destination.FollowsItsGroupToANetworkThatComesLate`.
+**Test.** `Destination.FollowsItsGroup*`.
 
-**Left.** Until the route comes, the group leaves by the default one. Nothing tells that from a plant that is routed so: give the output an `interface`.
+**Left,** and [mended since](send-only-to-your-own.md). Until the route comes, the group leaves by the default one. Nothing tells that from a plant that is routed so: give the output an `interface`.

@@ -1,6 +1,6 @@
 # A stray encoder aired as the camera
 
-**Known** from [rtp-senders](rtp-senders.md), and shown by the connectors' test in two ways.
+**Known** from [rtp-senders](rtp-senders.md), and shown by the connectors' test in two ways. The time-outs below have [since been deleted](sender-proved-gone.md).
 
 ## After a gateway's restart
 

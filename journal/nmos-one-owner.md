@@ -7,7 +7,7 @@
 or can be wrong until they hear each other. To refuse would stop all rerouting just when a receiver has died, and for ever where hubs' control networks are apart. A register at the routers would not end this: the cut-off receiver would
 have to stop sending once its lease ran out, and a connection would then be less safe than the show file's address. Neither was built.
 
-**The rule.** The later request owns the address.
+**The rule,** [since replaced](send-only-to-your-own.md). The later request owns the address.
 
 | case | now |
 | --- | --- |

@@ -17,7 +17,7 @@ This deleted passing over, the background search for those passed over, and the 
 Requests that queue behind one that found a receiver silent are judged without a wait of their own.
 
 **Wrong guess.** That `AddressHold` and giving way could go too, since no address is granted twice. Two ways in are left. A disk that goes back lists an address that was given up: `LiveNmosNeighbours.OneThatReturnsWithAnOldDisk*`.
-And a twin is not waited for, so it wakes with an old stream at an address that now has another: `woken_twin_sends_to_an_address_that_was_given_away`. Both stay.
+And a twin is not waited for, so it wakes with an old stream at an address that now has another: `woken_twin_sends_to_an_address_that_was_given_away`. With the hold taken out, over 100 stale packets reached the device in two runs of three. Both stay.
 
 **The show file's address** stays its receiver's while the stream is off, since the stream can come back there with no request. A loan would have to be saved, told to the twin and called in.
 The fault was only that the refusal said "already sends". It now says "reserved", unless the other receiver has said that it sends there.
