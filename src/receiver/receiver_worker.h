@@ -88,6 +88,7 @@ class ReceiverWorker final : public MediaWorker {
     /// The frames before this need no other look, by that revision of the leases.
     FrameNumber settled_until = 0;
     std::uint64_t settled_by = 0;
+    FrameNumber first_lacking = 0;
     NackTimer nacks;
     ShowTime next_asking;
     std::optional<TwinLeg> twin;
@@ -110,6 +111,8 @@ class ReceiverWorker final : public MediaWorker {
   Feed* find_feed(Id flow) const;
   Duration window_of(const Feed& feed) const { return feed.window.at(kit_.rate, feed.next); }
   ShowTime hand_on_time(const Feed& feed) const;
+  /// How long packets may wait to be read.
+  Duration find_patience(ShowTime now) const;
   /// The next frame, or null if it is not whole.
   GrainPtr next_picture(const Feed& feed);
   /// For the next frame. `picture` is null for a stand-in.
@@ -142,6 +145,8 @@ class ReceiverWorker final : public MediaWorker {
       in_order_;             ///< A picture comes before the data that depends on it.
   Duration longest_wait_{};  ///< From capture to handing on.
   Duration shortest_window_ = kMaxDelay;
+  Duration patience_{};
+  Duration last_patience_{};
   FrameWindow window_;
   OutputMerger merger_;
   LoadControl load_{kit_.decryptor};
