@@ -33,7 +33,8 @@ So a used number with other words and another meaning is surely another command,
 | **Count the files in which a name passes to another thing** | Built, as `Turnover` among the pins. A command has the count of the file that read it. |
 
 A name may pass on many files after it was given up, so free former names are kept while their thing is in the show. Nothing is kept of a thing that has gone, and one that comes back counts as new.
-A command with no count is never refused for this: a fallback, a panel's take, or one that its desk knows to be dated before the next file.
+A command with no count is never refused for this: a fallback, a panel's take, or one that its desk knows to be dated before the next turnover.
+A first draft looked only at the next version, whatever that changed, and so refused a take from just before a swap in three runs of four.
 
 **Cost.** An undated take that is on its way as a swap arrives is refused, where it used to air if it was pressed first. The pins gain about 10 bytes for each source or output that is added after the first file.
 

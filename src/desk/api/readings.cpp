@@ -52,15 +52,14 @@ class Reader {
         continue;
       }
       // A desk that was away got the next file late. Its client may have had either.
-      const Show& next = at == 0 ? *desk_.show() : *formers[at - 1].show;
+      const Show& next = show_after(at);
       const bool has_gap = may_have_missed_a_file(formers[at], next);
       const bool was_outdated =
           has_gap || *press->pressed_frame > show.rate.frame_at(next.applied_at + kUsualPatience);
       const std::optional<Press> rival = was_outdated ? read_if_possible(next) : std::nullopt;
       if ((rival && !mean_the_same(*press, *rival)) || (has_gap && predates_the_desk(*press)))
         return in_doubt(*std::move(press));
-      // No later file was in force anywhere at the press.
-      if (!has_gap && *press->pressed_frame <= show.rate.frame_at(next.applied_at)) press->turnover.reset();
+      if (predates_next_turnover(at, *press->pressed_frame)) press->turnover.reset();
       return read_by(show, *std::move(press));
     }
     try {
@@ -140,6 +139,22 @@ class Reader {
     return read(show);
   } catch (const ApiError&) {
     return std::nullopt;
+  }
+
+  const Show& show_after(std::size_t former) const {
+    return former == 0 ? *desk_.show() : *desk_.former_shows()[former - 1].show;
+  }
+
+  /// Whether the desk has the next file to change what that former one's names mean, and it came after the
+  /// press.
+  bool predates_next_turnover(std::size_t former, FrameNumber pressed) const {
+    for (auto at = former + 1; at-- > 0;) {
+      const DeskHandle::FormerShow& before = desk_.former_shows()[at];
+      if (const Show& next = show_after(at); next.turnover.count != before.show->turnover.count)
+        return !may_have_missed_a_file(before, next) &&
+               pressed <= desk_.show()->rate.frame_at(next.applied_at);
+    }
+    return false;
   }
 
   /// One file may take two versions, of which a desk that keeps up may skip the first, its proposal.
