@@ -25,6 +25,8 @@ The last column names what a later entry has replaced.
 | [congestion-machine](congestion-machine.md) | Rare seeds whose causes lay outside congestion control, and a twin that was kept out. | |
 | [start-of-a-squeeze](start-of-a-squeeze.md) | Why cuts cost frames when a venue's paths filled: four causes, of which late news was the least. | |
 | [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
+| [media-ways](media-ways.md) | Planning by the one-way time that media takes, where probes are no guide. | |
+| [policers](policers.md) | A shaper that turns a policer into a queue, how one is found, and batches that vanish. | |
 | [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
 | [world-saturday](world-saturday.md) | How far the target got, why two stops at once lose frames, and what its slices need. | |
 | [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
@@ -73,9 +75,16 @@ The last column names what a later entry has replaced.
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
 | [store-format-4](store-format-4.md) | A frozen copy of the old rules, and why damage is not emptiness. | |
 | [tagged-records](tagged-records.md) | Protobuf with the struct as its schema, and why the framing stays untagged. | |
+| [names-travel-in-the-version](names-travel-in-the-version.md) | Four wrong answers around a renaming, and the two questions behind them. | |
+| [a-sweep-is-final](a-sweep-is-final.md) | What slipped past a forced file, and a new format with no frozen rules. | |
+| [a-router-checks-its-memory](a-router-checks-its-memory.md) | Seals, a checksum before each tick, and why leaving is not enough. | |
 | [commands-expire](commands-expire.md) | One rule for every late command, in place of a memory of presses. | |
 | [long-burst](long-burst.md) | A tick that costs what is new in it, a window at each desk, and views as changes. | |
 | [two-disks-cannot-start](two-disks-cannot-start.md) | Why no rule can start a show on two routers and keep every take. | |
+| [answers-on-three-disks](answers-on-three-disks.md) | A desk answered before it saved its note, and a desk with no note was believed. | |
+| [acks-that-can-be-kept](acks-that-can-be-kept.md) | A hub that may have been replaced, and a log that is full, obey but do not acknowledge. | |
+| [starts-in-doubt](starts-in-doubt.md) | Clones, a store that proves itself whole, rehearsals, a lost pin, and a backup of one router. | |
+| [limits-with-proofs](limits-with-proofs.md) | The faults that no design could mend, and the proofs that did not hold. | |
 
 | operators | | replaced |
 | --- | --- | --- |
@@ -85,6 +94,8 @@ The last column names what a later entry has replaced.
 | [truth-about-the-air](truth-about-the-air.md) | Asking the receivers what viewers get, and a `peer_down` that was false. | |
 | [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
 | [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
+| [teams-apart](teams-apart.md) | Tokens that outlived their production, defaults that read another, and why a dead one still bars a removal. | |
+| [console-records](console-records.md) | Deleted pages, a booking that never aired, and six more things that the console lost or misreported. | |
 | [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
 | [console-trial-left](console-trial-left.md) | Telling a dead hub from a desk that is cut off, when a path is lossy, and a second trial. | |
 | [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |
@@ -111,6 +122,10 @@ The last column names what a later entry has replaced.
 | [rtp-pictures-not-packets](rtp-pictures-not-packets.md) | Why the fabric carries pictures, and receivers make new packets. | |
 | [rtp-frame-numbers](rtp-frame-numbers.md) | Numbering a camera that runs free, without flapping. | |
 | [rtp-senders](rtp-senders.md) | Who holds a camera, and how an alarm finds the cause. | |
+| [sender-proved-gone](sender-proved-gone.md) | Why an input never gives up its sender on a time-out. | |
+| [send-only-to-your-own](send-only-to-your-own.md) | Why NMOS refuses a new address beside a silent receiver, and a group waits for its route. | |
+| [twins-wait](twins-wait.md) | Why a takeover by arrival waits 2 s for pictures, and not for cues. | |
+| [sound-in-doubt](sound-in-doubt.md) | Holding sound that may have another rate, and when to raise the alarm. | |
 | [interlace](interlace.md) | Why two fields cross as one picture, and how they are paired. | |
 | [rtp-pacing](rtp-pacing.md) | Keeping to ST 2110-21 when threads wake late, and what is too late to send. | |
 | [rtp-without-copies](rtp-without-copies.md) | Building a frame only if it is sent, sending from the frame, and what Kestrel costs with real RTP. | |
@@ -416,6 +431,9 @@ The last column names what a later entry has replaced.
 | [older-preview-undid-only-own](bug-older-preview-undid-only-own.md) | An older preview undid its sender's newer one. |
 | [older-take-after-a-cold-start](bug-older-take-after-a-cold-start.md) | A sender's older take aired after a cold start. |
 | [one-clock-moves-the-show](bug-one-clock-moves-the-show.md) | One machine's clock moved the whole show. |
+| [a-paused-timekeeper-moves-the-show](bug-a-paused-timekeeper-moves-the-show.md) | A pause of one timekeeper's crystal moved the whole show, and a lock on slow paths claimed too much. |
+| [on-air-with-nothing-leaving](bug-on-air-with-nothing-leaving.md) | `air` said on air with nothing leaving, and off air with nothing lost. |
+| [incidents-invent-outages](bug-incidents-invent-outages.md) | Incidents told of outages that had cost no frame. |
 | [one-destination-off](bug-one-destination-off.md) | An output read as on air with one of its destinations off. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-number-in-two-productions](bug-one-number-in-two-productions.md) | Two commands under one number are both obeyed, in two productions. |
@@ -491,7 +509,7 @@ The last column names what a later entry has replaced.
 | [returning-hub-holds-up-a-start](bug-returning-hub-holds-up-a-start.md) | A hub that ran its old schedule for seconds makes the next cold start wait for an order (open). |
 | [returning-hub-never-follows](bug-returning-hub-never-follows.md) | A hub that returned never followed a move to newly added routers. |
 | [returning-routers-stop](bug-returning-routers-stop.md) | Routers that a file added again stopped at every start. |
-| [reused-number-is-unknown](bug-reused-number-is-unknown.md) | A reused number is `unknown` after any new file (open). |
+| [reused-number-is-unknown](bug-reused-number-is-unknown.md) | A reused number was `unknown` after any new file. |
 | [router-on-a-new-disk-goes-to-its-old-address](bug-router-on-a-new-disk-goes-to-its-old-address.md) | Router on a new disk goes to its old address. |
 | [router-on-another-rate](bug-router-on-another-rate.md) | A router on another rate stopped all takes, and forged the log. |
 | [router-that-never-ran](bug-router-that-never-ran.md) | A router that never ran could not be taken out. |

@@ -36,6 +36,7 @@ struct ApplyOptions {
   bool is_dry_run = false;
   bool is_sure = false;
   std::optional<std::uint64_t> edited_from;
+  std::vector<std::string> unasked;
 };
 
 std::string this_login() {
@@ -116,7 +117,9 @@ json post_file(const DeskClient& desk, const ShowFile& file) try {
 std::uint64_t print_outcome(const ShowFile& file, const json& answer) {
   if (answer["result"] == "refused")
     refuse(answer["objections"],
-           file.approval.asked.empty() ? "" : "--force takes these away all the same.\n");
+           file.approval.asked.empty()
+               ? ""
+               : "--force takes these away all the same. --force-on PRODUCTION overrules only that one.\n");
   if (answer["result"] == "overtaken") {
     refuse({fmt::format("the show is now at version {}", answer["version"].dump())},
            "`framelock show` prints its file. Make the change to that, and apply it again.\n");
@@ -251,6 +254,7 @@ Version version_to_follow(const ApplyOptions& options, const DeskClient& desk, c
   const std::optional<Version> last = last_known_version(options.file, show);
   Version version = last ? *last : provisional_version(options.file, key.identity());
   version.number = highest_version(desk, std::max<std::uint64_t>(version.number, 1));
+  restore_additions(desk, show, version.file.pins);
   check_stills(show, nullptr);
   fmt::print("The desk has no version of the show, so this goes by what the folder knows.\n");
   return version;
@@ -275,6 +279,11 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
                         .catalogue = stranding.catalogue,
                         .host = host_name(),
                         .edited_from = options.edited_from};
+    for (const std::string& name : options.unasked) {
+      if (!in_force.file.pins.routers.contains(id_of(name)))
+        throw InputError(fmt::format("--force-on: version {} has no production \"{}\"", from, name));
+      terms.unasked.insert(id_of(name));
+    }
     if (options.is_order) terms.number = version_after_order(in_force.number);
     return prepare_change(in_force, options.file, key, terms);
   };
@@ -336,6 +345,7 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
   const std::uint64_t number = print_outcome(next.file, answer);
   mark_applied(options.file, next.file, key.id, number);
   note_version(show.secrets, {key.id, number, next.file});
+  if (options.force) outwait_silent_routers(stranding.silence);
   for (const std::string& production : stranding.productions) {
     if (options.force) {
       order_start(desk, production, stranding.survivors[production], false);
@@ -392,6 +402,11 @@ void add_apply(CLI::App& app) {
       "--force", options->force,
       "Take away even what is on air, booked or locked, or is held by dead routers, and undo later edits");
   force->excludes(is_new);
+  command
+      ->add_option("--force-on", options->unasked,
+                   "Do not ask this production, such as a dead one. The others keep what they use")
+      ->allow_extra_args(false)
+      ->excludes(is_new, force);
   command
       ->add_flag("--start-catalogue", options->is_order,
                  "Start the catalogue again, when two of its routers are lost")

@@ -27,6 +27,7 @@ class ProcessHost final : public Host {
   std::uint64_t random() override;
   Duration cpu_time(int thread) const override { return threads_.at(thread)->cpu_time(); }
   Duration busy_time(int thread) const override { return threads_.at(thread)->busy_time(); }
+  std::uint64_t overflows(int thread) const override { return threads_.at(thread)->overflows(); }
   std::unique_ptr<Observer> make_observer(WorkerKit& kit) override;
 
  private:
@@ -34,7 +35,6 @@ class ProcessHost final : public Host {
   const Platform& platform_;
   MakeObserver make_observer_;
   std::vector<std::unique_ptr<SocketPort>> threads_;
-  int short_buffer_bytes_ = 0;  ///< What the kernel granted, if that is too little.
   const Node* node_ = nullptr;
   MachineWatch machine_;
 };

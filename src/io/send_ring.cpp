@@ -59,14 +59,16 @@ MutableBytes SendRing::room() {
 }
 
 SendRing::Loan SendRing::lend(Bytes batch) {
-  invariant(batch.data() == room_ && (lent_bytes_ == 0 || lent_bytes_ == batch.size()),
-            "only the batch in the room is lent, and it does not change");
+  invariant(batch.data() == room_, "only the batch in the room is lent");
   if (!has_room()) open_chunk();
   std::uint8_t* const place = start_of(chunk_) + used_;
-  if (std::exchange(lent_bytes_, batch.size()) == 0 && place != room_) {
-    streaming_copy(batch, place);
+  // A path with a limit may have taken only the first of its packets.
+  if (batch.size() > lent_bytes_ && place != room_) {
+    const std::size_t done = lent_bytes_ / kPageBytes * kPageBytes;
+    streaming_copy(batch.subspan(done), place + done);
     finish_streaming();
   }
+  lent_bytes_ = std::max(lent_bytes_, batch.size());
   return {place, chunk_};
 }
 

@@ -44,7 +44,7 @@ class SendRing final : public BatchRoom {
   void remove(Borrower& borrower);
 
   MutableBytes room() override;
-  /// Whether these bytes are the batch in the room, and worth lending.
+  /// Whether these bytes are the batch in the room, or its start, and worth lending.
   bool may_lend(Bytes batch) const { return batch.data() == room_ && batch.size() >= kLeastLoanBytes; }
 
   struct Loan {

@@ -76,6 +76,19 @@ bool is_well_formed(const Command& command) {
   return true;
 }
 
+std::vector<Id> things_named_by(const Command& command) {
+  if (const auto* lock = std::get_if<Lock>(&command.action)) return {lock->output};
+  if (const auto* cancel = std::get_if<CancelAt>(&command.action); cancel != nullptr && cancel->output)
+    return {*cancel->output};
+  std::vector<Id> named;
+  for (const auto& [output, sources] : changes_of(command)) {
+    if (command.adds_follower(output)) continue;
+    named.push_back(output);
+    std::ranges::copy(named_sources(sources), std::back_inserter(named));
+  }
+  return named;
+}
+
 bool takes_preview(const Command& command) {
   const auto* take = std::get_if<Take>(&command.action);
   return take != nullptr &&
@@ -149,6 +162,15 @@ std::string explain(Reason reason) {
       return "the desk has not locked to show time";
     case Reason::kDeskBusy:
       return "the desk has too many commands waiting for answers";
+    case Reason::kIsolated:
+      return "its routers have obeyed it, but reach no venue, and others may have been ordered to take their "
+             "place";
+    case Reason::kReplaced:
+      return "its routers have obeyed it, but others have been ordered to take their place";
+    case Reason::kLogFull:
+      return "its routers have obeyed it, but have no room for the as-run log";
+    case Reason::kUnnoted:
+      return "its routers have decided it, but neither the third one's disk nor the desk's has saved that";
     case Reason::kSuperseded:
       return "another cut has landed since the one that the fallback would replace";
     case Reason::kNothingOnPreview:

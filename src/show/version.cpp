@@ -3,6 +3,7 @@
 #include "show/destination_numbers.h"
 #include "show/draft.h"
 #include "show/file_parts.h"
+#include "show/kept_defaults.h"
 #include "show/read_failure.h"
 #include "show/reload.h"
 #include "show/setting.h"
@@ -52,7 +53,13 @@ Pins pins_of(const Draft& draft, const Pins& before) {
             .destinations = destination_numbers(show),
             .hubs = draft.default_hubs,
             .departed = before.departed,
-            .removals = before.removals};
+            .removals = before.removals,
+            .turnover = before.turnover};
+  pins.defaults = draft.defaults;
+  pins.endings = before.endings;
+  for (const auto& [id, routers] : before.routers) {
+    if (!show.productions.contains(id)) ++pins.endings[id];
+  }
   std::erase_if(pins.departed, [&](const auto& node) { return show.nodes.contains(node.first); });
   pins.additions = std::max<std::uint64_t>(before.additions, 1);
   for (const auto& [id, production] : show.productions) {
@@ -64,6 +71,16 @@ Pins pins_of(const Draft& draft, const Pins& before) {
   return pins;
 }
 
+/// Adds what only the two files together can tell. `old` is empty if there is none that can be read.
+void count_changes(const Show& old, const Show& show, Pins& pins) {
+  if (old.nodes.empty()) return;
+  for (const auto& [id, output] : old.outputs) {
+    if (show.productions.contains(output.production) && successor_of(output, show) == nullptr)
+      ++pins.removals[id];
+  }
+  pins.turnover = turnover_after(pins.turnover, old, show);
+}
+
 /// Returns the draft too, so that the caller can find its stills.
 std::pair<ShowFile, Draft> pack(const std::string& text, const std::filesystem::path& origin,
                                 const ShowFile* in_force, const NameService& names,
@@ -71,11 +88,15 @@ std::pair<ShowFile, Draft> pack(const std::string& text, const std::filesystem::
   static const ShowFile kNone;
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
-  Draft draft = read_draft(text, origin, &hosts, before.pins, reading);
+  Pins pins = before.pins;
+  if (predates_kept_defaults(pins)) pins.defaults = read_if_possible(before, origin).defaults;
+  Draft draft = read_draft(text, origin, &hosts, pins, reading);
   ShowFile file{.text = without_marks(text),
                 .hosts = hosts.to_text(),
                 .pins = pins_of(draft, before.pins),
                 .show_key = before.show_key};
+  // An earlier release's version is still the same file, until its text changes.
+  if (predates_kept_defaults(before.pins) && file.text == before.text) file.pins.defaults = {};
   return {std::move(file), std::move(draft)};
 }
 
@@ -89,6 +110,8 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
   for (const auto& [output_id, removals] : file.pins.removals) {
     if (Output* output = lookup(show.outputs, output_id)) output->removals = removals;
   }
+  show.endings = file.pins.endings;
+  show.turnover = file.pins.turnover;
   show.id = id;
   show.version = number;
   show.digest = 0;
@@ -120,14 +143,14 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
   const Draft old = in_force != nullptr ? read_if_possible(*in_force, file) : Draft{};
   ShowFile before;
   if (in_force != nullptr)
-    before = {.hosts = in_force->hosts, .pins = in_force->pins, .show_key = in_force->show_key};
+    before = {.text = in_force->text,
+              .hosts = in_force->hosts,
+              .pins = in_force->pins,
+              .show_key = in_force->show_key};
   before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());            // 4.0.0 pinned none.
   for (const auto& [id, node] : old.show.nodes) before.pins.departed[id] = node.key();  // Unless it stays.
   auto [packed, draft] = pack(read_text_file(file), file, &before, names);
-  for (const auto& [id, output] : old.show.outputs) {
-    if (draft.show.productions.contains(output.production) && successor_of(output, draft.show) == nullptr)
-      ++packed.pins.removals[id];
-  }
+  count_changes(old.show, draft.show, packed.pins);
   for (const auto& [id, still] : draft.show.stills) {
     if (still.file.empty()) continue;
     // A founding may be the upgrade of a show that has had the name.
@@ -165,7 +188,10 @@ ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowF
 }
 
 ShowFile pack_show_text(const std::string& text, const ShowFile* in_force) {
-  return pack(text, LocalSettings{}.origin, in_force, no_names).first;
+  const std::filesystem::path origin = LocalSettings{}.origin;
+  auto [packed, draft] = pack(text, origin, in_force, no_names);
+  if (in_force != nullptr) count_changes(read_if_possible(*in_force, origin).show, draft.show, packed.pins);
+  return packed;
 }
 
 ShowPtr read_show(const Version& version, const LocalSettings& local) {

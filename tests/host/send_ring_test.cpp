@@ -64,6 +64,17 @@ TEST(SendRing, NeverWritesToAChunkThatIsHeld) {
   }
 }
 
+TEST(SendRing, LendsTheStartOfABatchToOnePathAndAllOfItToAnother) {
+  SendRing ring;
+  const Bytes batch = fill(ring, 1);
+  const Bytes start = batch.first(kBatchBytes - 5 * kPacketBytes);
+  const SendRing::Loan loan = ring.lend(start);
+  EXPECT_EQ(ring.lend(batch).bytes, loan.bytes);
+  EXPECT_EQ(ring.lend(start).bytes, loan.bytes);
+  ring.lend(fill(ring, 2));
+  EXPECT_TRUE(is_all({loan.bytes, kBatchBytes}, 1));
+}
+
 TEST(SendRing, LendsOnlyTheBatchInItsRoomAndNoSmallOne) {
   SendRing ring;
   const Bytes batch = fill(ring, 1);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/seatings.h"
 #include "router/production/uses.h"
 #include "router/router_plan.h"
 
@@ -29,11 +30,10 @@ std::string explain(schedule::Doubt doubt) {
            "twice.";
   }
   if (doubt == schedule::Doubt::kMixedStores) {
-    return "The stores of the earlier release do not share one history, so one may be a rehearsal's. Stop "
-           "that "
-           "router, empty its store and start it again. Or order a start, which takes the latest schedule of "
-           "the "
-           "history that most of them have, and puts the cuts of all three in the as-run log.";
+    return "The stores of the earlier release were not stopped together in one run, so one may be a "
+           "rehearsal's. If so, stop that router, empty its store and start it again. Or order a start, "
+           "which takes the latest schedule of the history that most of them have, and puts the cuts of all "
+           "three in the as-run log.";
   }
   if (doubt == schedule::Doubt::kLoneStore) {
     return "Only one of its routers has a store of the earlier release, so acknowledged switches, bookings "
@@ -64,7 +64,7 @@ ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule:
       id_(production),
       began_(now),
       added_(node.show().productions.at(production).added),
-      member_(setup_of_member(node, production, node.show().rate,
+      member_(setup_of_member(node, store, production, node.show().rate,
                               [this](FrameNumber tick) { return batch_for(tick); }),
               load_schedule(store, node.show().productions.at(production))),
       store_(store),
@@ -129,14 +129,19 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   for (const auto& report : effects.reports) node_.send(now, report.to, Topic::kSchedule, report);
   turns_replaced_ += member_.replaced() ? 1 : 0;
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
-  if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
+  const schedule::MemberCounters& counters = member_.counters();
+  if (std::exchange(divergences_, counters.divergences) < counters.divergences)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
+  if (std::exchange(memory_faults_, counters.memory_faults) < counters.memory_faults)
+    memory_alarm_until_ = now + kMendedAlarmLasts;
   if (usher_.is_seated()) log_.follow(*production_, member_.ledger(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow(member_.take_state_before_adoption());
 
   const bool has_new_trials = fallbacks_.settle();
-  update_cut_list(commands_.settle(now) || has_new_trials);
+  if (usher_.is_seated()) isolation_.poll(now, *production_);
+  update_cut_list(commands_.settle(now, has_commands() ? doubt_of_acks(now) : Reason::kNone) ||
+                  has_new_trials);
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
   leasing_.poll(now);
@@ -180,6 +185,19 @@ std::string ProductionMember::what_it_lacks() const {
   return log_.has_whole_log(id_) ? "" : node_.self().name + " lacks part of the as-run log";
 }
 
+Reason ProductionMember::doubt_of_acks(MonoTime now) const {
+  if (usher_.is_superseded(now)) return Reason::kReplaced;
+  if (isolation_.is_isolated(now)) return Reason::kIsolated;
+  return log_.has_room(now) ? Reason::kNone : Reason::kLogFull;
+}
+
+bool ProductionMember::asks_for_order(MonoTime now) const {
+  const schedule::Sighting sighting = witnesses_.sighting(now);
+  const bool awaits_sighting =
+      sighting == schedule::Sighting::kUnknown && member_.doubt() == schedule::Doubt::kDeskMissing;
+  return era_asker_.needs_order(now) && sighting != schedule::Sighting::kRunning && !awaits_sighting;
+}
+
 std::string ProductionMember::explain_order(MonoTime now) const {
   const std::vector<Id> away = usher_.out_of_reach(now);
   std::string text = explain(member_.doubt());
@@ -197,6 +215,12 @@ std::string ProductionMember::explain_order(MonoTime now) const {
         "It stopped as {} was giving up its seat, and the disks that are here may lack acknowledged "
         "switches. Start that router and the others on their own disks, or order a start from what is left.",
         leaver->name);
+  } else if (member_.doubt() == schedule::Doubt::kDeskMissing && !witnesses_.without_note(now).empty()) {
+    text = fmt::format(
+        "Only two of its routers are here, and {} has no note of what it has answered, as on a new disk. So "
+        "they cannot tell whether they have every acknowledged command. Start the third router, or order a "
+        "start from what these two hold.",
+        list_names(node_.show(), witnesses_.without_note(now)));
   } else if (member_.doubt() == schedule::Doubt::kDeskMissing && witnesses_.silent(now).empty()) {
     text =
         "Only two of its routers are here, and they lack a later version of the show, which may name a desk "
@@ -281,7 +305,9 @@ void ProductionMember::update_cut_list(bool standby_changed) {
   if (!standby_changed && state.changed == cut_list_changed_ && airable.last < cut_list_expires_ &&
       present + rate.frames_in(kCutsAhead) < cut_list_ends_)
     return;
-  cut_list_changed_ = state.changed;
+  // A state that has just changed was checked then. The last list was made from one that was sound.
+  if (std::exchange(cut_list_changed_, state.changed) == state.changed && !member_.check_memory())
+    return update_cut_list(false);
   cut_list_expires_ = cut_list_ends_ = kForever;
 
   std::map<Id, OutputCuts> outputs;
@@ -309,8 +335,13 @@ void ProductionMember::update_cut_list(bool standby_changed) {
 
 void ProductionMember::add_status(MonoTime now, Status& status) const {
   const std::string& name = production_->name;
+  const bool has_left = node_.seatings().has_left(id_) && !usher_.holds_backup();
+  if (!on_time(now) && !has_left && member_.ledger().generation != schedule::Generation{}) {
+    status.add("schedule_stopped_at_seconds", {{"production", name}},
+               to_seconds(member_.state().rate.capture(member_.ledger().next).time_since_epoch()));
+  }
   if (!usher_.is_seated()) {
-    if (era_asker_.needs_order(now)) status.alarm("start_needs_order", name, explain_order(now));
+    if (asks_for_order(now)) status.alarm("start_needs_order", name, explain_order(now));
     return;
   }
   usher_.add_status(now, status);
@@ -342,6 +373,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.alarm(
         "schedule_diverged", name,
         "This router's schedule differed from both its peers', so it left the air and fetched theirs.");
+  } else if (now < memory_alarm_until_) {
+    status.alarm(
+        "schedule_diverged", name,
+        "The schedule changed by itself in this router's memory, so it left the air and started again "
+        "from its disk. Test the machine's memory.");
   }
   if (now < forked_alarm_until_) status.alarm("schedule_forked", name, forked_alarm_);
   if (usher_.is_superseded(now)) {
@@ -350,6 +386,12 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "Its venues or receivers say that it has been ordered to start on other routers, which this one "
         "does not reach. This router takes no more commands for it. Use a desk that reaches those. "
         "If they are gone for good, order a start, which goes on without what they acknowledged.");
+  }
+  if (on_time(now) && isolation_.is_isolated(now)) {
+    status.alarm(
+        "schedule_isolated", name,
+        "This router reaches none of its venues, and two of the show's routers do not answer, so it may have "
+        "been ordered to start on those. Commands are obeyed here, but are answered unknown.");
   }
   for (const auto& [router, heard] : member_.clones()) {
     if (now >= heard + kMendedAlarmLasts || !node_.show().nodes.contains(router)) continue;
@@ -364,6 +406,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "store_corrupt", name,
         "The stored schedule made no sense, so this router counts it as lost, and needs its peers'.");
   }
+  add_worst_obstacle(now, status);
+}
+
+void ProductionMember::add_worst_obstacle(MonoTime now, Status& status) const {
+  const std::string& name = production_->name;
   if (member_.stopped()) {
     status.alarm("schedule_unreadable", name,
                  "This router cannot read a command that was decided, and has stopped the production. Check "
@@ -374,7 +421,13 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
                  "router is back.");
   } else if (member_.doubt() == schedule::Doubt::kAhead) {
     status.alarm("schedule_ahead", name, explain(member_.doubt()));
-  } else if (era_asker_.needs_order(now)) {
+  } else if (member_.doubt() == schedule::Doubt::kDeskMissing &&
+             witnesses_.sighting(now) == schedule::Sighting::kRunning) {
+    status.alarm("store_cloned", name,
+                 "This router and one other hold two of its three tickets, yet a desk sees it running. So "
+                 "one of the two is on a clone or a snapshot of a disk, and they start nothing. Stop the "
+                 "clone, and mend the network between the routers.");
+  } else if (asks_for_order(now)) {
     status.alarm("start_needs_order", name, explain_order(now));
   } else if (!member_.joined()) {
     status.alarm("schedule_not_joined", name, "This router is waiting for the production's other routers.");
@@ -389,7 +442,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   } else if (!member_.votes()) {
     status.alarm("schedule_not_joined", name,
                  "This router does not vote yet, so neither of the others may be stopped.");
-  } else if (lacks_stills) {
+  } else if (outlook_.stills()->are_to_come) {
     status.alarm("schedule_not_joined", name,
                  "This router is still making its stills, so neither of the others may be stopped.");
   }

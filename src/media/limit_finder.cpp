@@ -1,0 +1,176 @@
+#include "media/limit_finder.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "link/path_watch.h"
+
+namespace framelock {
+namespace {
+
+/// Less than this is left to parity.
+constexpr double kLeastLoss = 0.04;
+/// An outage takes a part of two samples at most.
+constexpr int kLeastLossySamples = 3;
+/// PathHealth::loss follows about this many probes.
+constexpr double kProbeMemory = 128;
+/// Chance seldom spares this many of the probes that it should have taken.
+constexpr double kLeastSparedProbes = 16;
+/// A policer that is out of tokens for a full packet still has some for a small one, nine times in ten.
+constexpr double kMostProbeShare = 0.4;
+/// Nearly all of a busy path's packets leave in batches.
+constexpr double kLossOfBatches = 0.5;
+/// A remedy has helped if it leaves no more than this share of the loss.
+constexpr double kHelpedShare = 0.5;
+constexpr Duration kRestAfterFailure = 10s;
+
+constexpr Duration kFirstSinglyFor = 30s;
+constexpr Duration kLongestSinglyFor = 1h;
+
+/// A frame leaves in three quarters of a period, so this rate makes none later.
+constexpr double kSmoothRate = 4.0 / 3;
+/// Spare protection multiplies a path's load by up to this.
+constexpr double kMostProtection = 2.6;
+constexpr double kMargin = 0.95;
+constexpr double kLeastRate = 125e3;
+
+/// After a cut the rate holds. That is brief at first, since the loss may have ended by itself, and grows
+/// each time that it returns.
+constexpr Duration kFirstHold = 1s;
+constexpr int kHoldGrowth = 6;
+constexpr Duration kLongestHold = 1min;
+/// Then it grows by a share each second, and the share itself grows. So it passes the old limit gently, and
+/// soon leaves one that has gone.
+constexpr double kGrowthEachSecond = 0.04;
+constexpr double kMostGrowth = 0.4;
+/// Times the load.
+constexpr double kLiftedAt = 4;
+/// A load that falls below this share has been shed, which may be all that ended its loss.
+constexpr double kSteadyLoad = 0.75;
+constexpr Duration kLeapShowsIn = 4s;
+constexpr Duration kRelapse = 1min;
+
+}  // namespace
+
+LimitFinder::Change LimitFinder::add(MonoTime now, const Sample& sample) {
+  compare_with_probes(sample);
+  load_ = sample.offered;
+  if (trial_ != Trial::kNone) {
+    if (trial_ != Trial::kSlowly && sample.offered < kSteadyLoad * offered_) return give_up(now);
+    if (sample.loss < std::max(kHelpedShare * loss_before_, kLeastLoss / 2)) return keep(now);
+    return try_after(now, trial_, sample);
+  }
+  if (singly_until_ && now > *singly_until_) {
+    singly_until_.reset();
+    return Change::kTrying;
+  }
+  if (rate_ && !sample.is_silent) return follow_policer(now, sample);
+  if (now < next_trial_ || !spares_probes(sample)) return Change::kNone;
+  loss_before_ = sample.loss;
+  offered_ = sample.offered;
+  return try_after(now, Trial::kNone, sample);
+}
+
+bool LimitFinder::is_tight() const { return rate_ && *rate_ < std::min(offered_, kMostProtection * load_); }
+
+void LimitFinder::compare_with_probes(const Sample& sample) {
+  if (sample.least_loss < kLeastLoss || (sample.has_queue && trial_ == Trial::kNone)) {
+    lossy_samples_ = 0;
+  } else if (lossy_samples_++ == 0) {
+    expected_probe_loss_ = sample.probe_loss;  // Until now, probes may have been few.
+  } else {
+    const double probes = to_seconds(sample.span) / to_seconds(kActivePace);
+    expected_probe_loss_ += (sample.loss - expected_probe_loss_) * (1 - std::exp(-probes / kProbeMemory));
+  }
+}
+
+/// A bad line takes probes as often as media. There parity is the cure, and a limit would only do harm.
+bool LimitFinder::spares_probes(const Sample& sample) const {
+  const double spared = (expected_probe_loss_ - sample.probe_loss) * kProbeMemory * sample.peers;
+  return sample.is_silent || (lossy_samples_ >= kLeastLossySamples && spared >= kLeastSparedProbes &&
+                              sample.probe_loss < kMostProbeShare * expected_probe_loss_);
+}
+
+LimitFinder::Change LimitFinder::try_after(MonoTime now, Trial failed, const Sample& sample) {
+  const bool may_be_policed = !sample.is_silent && spares_probes(sample);
+  if (failed == Trial::kNone && sample.loss > kLossOfBatches && !singly_until_) {
+    trial_ = Trial::kSingly;
+  } else if (failed < Trial::kSmoothly && may_be_policed) {
+    trial_ = Trial::kSmoothly;
+    rate_ = std::max(kSmoothRate * sample.offered, kLeastRate);
+  } else if (failed == Trial::kSmoothly && may_be_policed) {
+    trial_ = Trial::kSlowly;
+    rate_ = std::max(kMargin * sample.offered * (1 - sample.loss), kLeastRate);
+  } else {
+    return give_up(now + kRestAfterFailure);
+  }
+  return Change::kTrying;
+}
+
+LimitFinder::Change LimitFinder::give_up(MonoTime until) {
+  trial_ = Trial::kNone;
+  rate_.reset();
+  lossy_samples_ = 0;
+  next_trial_ = until;
+  return Change::kTrying;
+}
+
+LimitFinder::Change LimitFinder::keep(MonoTime now) {
+  if (trial_ == Trial::kSingly) {
+    singly_for_ = std::clamp(4 * singly_for_, kFirstSinglyFor, kLongestSinglyFor);
+    singly_until_ = now + singly_for_;
+  }
+  if (now > lifted_ + kRelapse) hold_ = {};
+  hold_ = std::clamp(kHoldGrowth * hold_, kFirstHold * (trial_ == Trial::kSlowly ? kHoldGrowth : 1),
+                     kLongestHold);
+  trial_ = Trial::kNone;
+  lossy_samples_ = 0;
+  loss_before_ = 0;
+  leapt_from_.reset();
+  last_cut_ = now;
+  return Change::kHelped;
+}
+
+LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& sample) {
+  const double rate = rate_.value_or(kLeastRate);
+  offered_ = std::max(offered_, sample.offered);
+  // Loss that also takes the probes, or spares a peer, is not the policer's.
+  if (sample.loss - sample.probe_loss > kLeastLoss && sample.least_loss > kLeastLoss) {
+    if (now >= next_trial_) return cut(now, rate, sample.loss);
+  } else {
+    loss_before_ = 0;
+  }
+  if (now < last_cut_ + hold_) return Change::kNone;
+  // To creep past a policer would cost frames that have no spare protection. So that returns in one step.
+  if (is_tight()) {
+    leapt_from_ = leapt_from_.value_or(rate);
+    rate_ = std::min(offered_, kMostProtection * load_);
+    return Change::kNone;
+  }
+  const double growth = std::min(kGrowthEachSecond * to_seconds(now - last_cut_ - hold_), kMostGrowth);
+  rate_ = rate * (1 + growth * to_seconds(std::min<Duration>(sample.span, 1s)));
+  if (rate > kLiftedAt * offered_) {
+    rate_.reset();
+    lifted_ = now;
+  }
+  return Change::kNone;
+}
+
+LimitFinder::Change LimitFinder::cut(MonoTime now, double rate, double loss) {
+  // Loss that a cut has not eased is not the policer's either, so that cut is taken back.
+  if (loss_before_ > 0 && loss > (1 + kHelpedShare) / 2 * loss_before_) {
+    rate_ = rate / (kMargin * (1 - std::exchange(loss_before_, 0)));
+    next_trial_ = now + kRestAfterFailure;
+    return Change::kTrying;
+  }
+  const bool has_just_leapt = leapt_from_ && now < last_cut_ + hold_ + kLeapShowsIn;
+  if (now > last_cut_ + hold_) hold_ = std::min(kHoldGrowth * hold_, kLongestHold);
+  loss_before_ = std::min(loss, kLossOfBatches);
+  rate_ = has_just_leapt ? leapt_from_ : std::max(kMargin * rate * (1 - loss_before_), kLeastRate);
+  leapt_from_.reset();
+  last_cut_ = now;
+  return Change::kTrying;
+}
+
+}  // namespace framelock
