@@ -53,7 +53,7 @@ double worker_mbps(Role role) { return role == Role::kVenue ? 4000 : role == Rol
 /// Those rates half fill a fast machine's core, so a busy node gets workers to spare. They follow from the
 /// fewest, so that a growing show changes its number, which a reload cannot, no more often for having them.
 int with_spares(Role role, int fewest) {
-  if (role == Role::kVenue || fewest <= (role == Role::kReceiver ? 3 : 2)) return fewest;
+  if (fewest == 1 || role == Role::kVenue) return fewest;
   return role == Role::kReceiver ? 2 * fewest : fewest + (fewest + 3) / 4;
 }
 
