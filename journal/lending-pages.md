@@ -33,6 +33,7 @@ In drills, on a quiet 32-core EPYC without AVX-512, whose kernel does not zero n
 | drill | gateways' cores without | with |
 | --- | --- | --- |
 | half of `every-camera`, with rows that fit a batch | 7.26, 7.04, 7.33 | 7.11, 7.25, 7.17 |
-| a quarter of `768-flows` at 300 Mbit/s, with a rough first version | 4.03, 3.88, 4.13 | 2.84, 2.68, 2.87 |
+| a quarter of `768-flows` at 300 Mbit/s | 3.21, 3.20, 3.18 | 2.53, 2.44, 2.45 |
+| the same, for all nodes | 7.97, 7.90, 7.79 | 7.07, 6.73, 6.78 |
 
 So it gains where a batch takes several paths, and nothing in a drill where each takes one. Routers send each batch once, and do not lend.
