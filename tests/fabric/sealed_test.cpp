@@ -49,5 +49,17 @@ TEST(SealedAudit, FindsCarriedFramesWhosePacketsAllCameButAreFalse) {
   EXPECT_GT(fabric.waived_finding.failures, 0);
 }
 
+TEST(PatientReceiver, WaitsLongerOnlyWhileItsFramesComeEarly) {
+  Fabric fabric(
+      {.seconds = 2, .mbps = 100, .events = R"({ at_s = 1, do = "kill", node = "v2", excuses = ["v2"] })"});
+  const auto holdoff_at = [&](Duration time) {
+    fabric.run_to(time);
+    return fabric.world.machine(id_of("a/receiver")).node()->worker(0).longest_holdoff();
+  };
+  EXPECT_EQ(holdoff_at(900ms), 7ms);
+  EXPECT_EQ(holdoff_at(1500ms), InterruptModerator::kUsualHoldoff);
+  EXPECT_EQ(fabric.finish().repeats, 0);
+}
+
 }  // namespace
 }  // namespace framelock::sim

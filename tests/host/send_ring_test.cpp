@@ -85,6 +85,8 @@ TEST(SendRing, LendsOnlyTheBatchInItsRoomAndNoSmallOne) {
 
 // Packets wait in the kernel until their neighbour's address is known.
 TEST(ZeroCopy, APacketThatWaitsInTheKernelOutlastsManyLapsOfTheRing) {
+  if (rlimit limit{}; getrlimit(RLIMIT_MEMLOCK, &limit) != 0 || limit.rlim_cur < 1U << 20)
+    GTEST_SKIP() << "This machine does not let users lock 1 MiB.";
   in_own_network([] {
     ip("link set wan-end address 02:00:00:00:00:02\n ntable change name ndisc_cache dev wan mcast_probes "
        "100");
@@ -106,7 +108,7 @@ TEST(ZeroCopy, APacketThatWaitsInTheKernelOutlastsManyLapsOfTheRing) {
       }
     };
     send(1);
-    if (!zero_copy.holds(0)) return;  // This kernel has copied it, or may not lock so much memory.
+    ASSERT_TRUE(zero_copy.holds(0));
     lap(nullptr);
     EXPECT_TRUE(zero_copy.holds(0));
 
