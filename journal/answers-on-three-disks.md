@@ -17,6 +17,14 @@ the desk opens its window when the first reply comes, as it did.
 **A desk with no note is silent.** A note with no generation is no note. A running schedule gives its milestone to each desk that has none, so a new disk is a witness within a moment, and so is a desk that
 has never answered. The stored record is unchanged.
 
-**Cost.** A dead router and a desk's hung disk together give `unknown`. A desk that is replaced while the production is stopped no longer frees a start on two.
+**Cost.** These are the median times from a preview's request to its `ack`, in ms, of 100 on real processes. The six pairs of runs alternated, on a machine that was compiling, with one disk for all nodes.
+Only the first pair was quiet, with 95% under 33 ms, so the rest show little but noise. One run met its time limit.
+
+| routers | 5.0.0 | now |
+| --- | --- | --- |
+| three | 16.3, 16.3, 32.7, 28.8, 31.1, 22.2 | 17.2, 28.6, 68.5, 28.5, 31.8, 28.1 |
+| two | 18.6, 22.6, 52.0, 33.6, 28.5, 24.8 | 19.7, 40.4, 34.2, none, 33.0, 29.7 |
+
+A dead router and a desk's hung disk together give `unknown`. A desk that is replaced while the production is stopped no longer frees a start on two.
 
 **Tests.** `OldDisks.OfTwoRoutersWaitThoughThePowerFailedAsTheAnswerCame`, `OldDisks.ADeskWithAHungDisk*`, `OldDisks.*DeskWhoseDiskIsNew*`.
