@@ -5,12 +5,12 @@
 #include <functional>
 #include <set>
 
-#include "media/large_frames.h"
 #include "media/packet.h"
 #include "media/protection.h"
 #include "plan/budget.h"
 #include "schedule/sound_levels.h"
 #include "show/crossing.h"
+#include "show/large_frames.h"
 #include "show/load.h"
 #include "show/placement.h"
 #include "show/shuffles.h"

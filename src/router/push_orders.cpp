@@ -1,7 +1,7 @@
 #include "router/push_orders.h"
 
-#include "media/large_frames.h"
 #include "router/frame_job.h"
+#include "show/large_frames.h"
 
 namespace framelock {
 

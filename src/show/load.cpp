@@ -4,6 +4,8 @@
 #include <cmath>
 #include <set>
 
+#include "show/large_frames.h"
+
 namespace framelock {
 namespace {
 
@@ -69,9 +71,24 @@ int with_neighbours(const Show& show, const NodeConfig& node, const std::map<Id,
 /// A gateway's worker is half full sooner with cameras that it sends than with those that it only takes in.
 constexpr double kSentMbps = 3000;
 
+/// Slices are three packets for each of data, where a whole frame is two, and have no time to wait for a
+/// worker.
+constexpr double kSlicedLoad = 1.5;
+
+bool has_slices(const Show& show, const Site& venue, Id hub, Duration delay) {
+  const std::vector<Duration> ways = usual_ways(show, venue.id, hub);
+  return std::ranges::any_of(venue.cameras, [&](Id camera) {
+    const Flow& flow = show.flows.at(camera);
+    const Supply supply(show.rate, flow);
+    return supply.is_scanned() &&
+           calls_for_slices(plan_crossing(supply, ways, delay - flow.intake), show.rate, flow);
+  });
+}
+
 /// To each hub goes the venue's share of the programs and previews made there, and all that is carried.
 double sent_mbps(const Show& show, const Site& venue, FastestCameras& fastest) {
   std::map<Id, double> by_hub;
+  std::set<Id> sliced;
   for (const auto& [id, production] : show.productions) {
     if (std::ranges::count(production.venues, venue.id) == 0) continue;
     double mbps = 0;
@@ -85,12 +102,16 @@ double sent_mbps(const Show& show, const Site& venue, FastestCameras& fastest) {
               static_cast<double>(show.outputs.at(output).initial.size());
       for (const Id replica : show.outputs.at(output).replicas) hubs.insert(show.nodes.at(replica).site);
     }
-    for (const Id hub : hubs) by_hub[hub] += mbps;
+    for (const Id hub : hubs) {
+      by_hub[hub] += mbps;
+      if (has_slices(show, venue, hub, production.delay)) sliced.insert(hub);
+    }
   }
   double all_cameras = 0;
   for (const Id camera : venue.cameras) all_cameras += show.cameras.at(camera).mbps;
   double sent = 0;
-  for (const auto& [hub, mbps] : by_hub) sent += std::min(mbps, all_cameras);
+  for (const auto& [hub, mbps] : by_hub)
+    sent += std::min(mbps, all_cameras) * (sliced.contains(hub) ? kSlicedLoad : 1);
   return sent;
 }
 

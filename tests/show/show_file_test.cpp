@@ -120,6 +120,16 @@ TEST(ShowFile, AVenueHasWorkersForWhatItSends) {
   EXPECT_EQ(node(parse_show(text + "carry = \"all\""), "v1").workers, 2);
 }
 
+TEST(ShowFile, AVenueHasMoreWorkersForWhatLeavesInSlices) {
+  const std::string text = replaced(small_show(), "cameras = 4", "cameras = 20") + "carry = \"all\"\n";
+  const auto workers_at = [&](const std::string& delay_ms) {
+    const std::string more = "delay_ms = " + delay_ms + "\n[video]\nscan = true\n[network]\ndelay_ms = 50\n";
+    return node(parse_show(text + more), "v1").workers;
+  };
+  EXPECT_EQ(workers_at("200"), 2);
+  EXPECT_EQ(workers_at("85"), 3);
+}
+
 TEST(ShowFile, PortsThatLieCloseTogetherMeanFewerWorkersAndNoRefusal) {
   const auto with_desk_at = [](const std::string& port) {
     return parse_show(replaced(replaced(small_show(), "outputs = 3", "outputs = 12"), "10.2.1.101:7000",

@@ -1,4 +1,4 @@
-"""Four cameras of 1.5 Gbit/s air on 31 simulated cores, at the delay of drills/uhd.toml. Frames repeat, though the work takes about six cores.
+"""Four cameras of 1.5 Gbit/s air on 31 simulated cores, at the delay of drills/uhd.toml. No frame may repeat, since the work takes about seven cores.
 
 It is a case since sanitizers would take minutes over it. With --control the gateway and the routers have 16 workers each.
 """
