@@ -5,7 +5,6 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace framelock {
 
@@ -64,12 +63,12 @@ void Loop::start(std::string name, std::function<MonoTime(MonoTime)> poll) {
 
 void Loop::set_urgency(Urgency urgency) {
   is_above_workers_ = framelock::set_urgency(urgency) && urgency == Urgency::kControl;
-  has_stepped_down_ = false;
 }
 
 void Loop::give_way() {
-  if (std::exchange(is_above_workers_, false)) has_stepped_down_ = framelock::set_urgency(Urgency::kRouting);
+  if (is_above_workers_) framelock::set_urgency(Urgency::kRouting);
   std::this_thread::yield();
+  if (is_above_workers_) framelock::set_urgency(Urgency::kControl);
 }
 
 void Loop::stop() {
@@ -101,10 +100,7 @@ void Loop::wait(MonoTime now, MonoTime due) {
     std::this_thread::sleep_for(sleep_scale_.timeout(std::min(held_until_, due) - now));
   int count = look(due - clock_.now());
   woke_ = clock_.now();
-  if (woke_ - now >= kShortestRest) {
-    running_since_ = woke_;
-    if (has_stepped_down_) set_urgency(Urgency::kControl);
-  }
+  if (woke_ - now >= kShortestRest) running_since_ = woke_;
   for (; count > 0; count = look(0s)) {
     for (int i = 0; i < count; ++i) (*static_cast<std::function<void()>*>(events[i].data.ptr))();
     if (clock_.now() >= woke_ + kTurn) break;

@@ -27,8 +27,7 @@ class Loop {
   void start(std::string name, std::function<MonoTime(MonoTime now)> poll);
   /// Until then, only the time that `poll` returned ends a sleep. For the loop's own thread.
   void hold_until(MonoTime time) { held_until_ = time; }
-  /// For the loop's own thread. Urgency::kControl holds only while it finds rest, so it cannot starve
-  /// workers.
+  /// For the loop's own thread. A control thread that finds no rest gives way to workers too.
   void set_urgency(Urgency urgency);
   /// Waits for the thread to end.
   void stop();
@@ -51,7 +50,6 @@ class Loop {
   std::atomic<Duration> busy_time_{};
   bool is_drained_ = true;
   bool is_above_workers_ = false;
-  bool has_stepped_down_ = false;
   Descriptor epoll_;
   Descriptor bell_;
   std::deque<std::function<void()>> handlers_;

@@ -78,7 +78,7 @@ TEST(LiveLoop, OneThatNeverRestsLetsAnEqualHaveTheCore) {
   EXPECT_GE(turns_beside_it, 20);
 }
 
-TEST(LiveLoop, AControlThreadGoesBeforeAWorkerUntilItFindsNoRest) {
+TEST(LiveLoop, AControlThreadThatNeverRestsLetsAWorkerHaveTheCore) {
   if (!std::async(std::launch::async, [] { return set_urgency(Urgency::kDrill); }).get())
     GTEST_SKIP() << "it needs real-time priority";
   cpu_set_t core;
@@ -103,9 +103,9 @@ TEST(LiveLoop, AControlThreadGoesBeforeAWorkerUntilItFindsNoRest) {
     return now + 1ms;
   });
   settled.get_future().wait();
-  std::promise<Urgency> after_rest;
+  std::promise<Urgency> afterwards;
   Loop control;
-  control.start("control", [&, until = std::optional<MonoTime>(), has_ended = false](MonoTime now) mutable {
+  control.start("control", [&, until = std::optional<MonoTime>()](MonoTime now) mutable {
     if (!until) {
       control.set_urgency(Urgency::kControl);
       sched_setaffinity(0, sizeof core, &core);
@@ -113,11 +113,10 @@ TEST(LiveLoop, AControlThreadGoesBeforeAWorkerUntilItFindsNoRest) {
       is_busy = true;
     }
     if (now < *until && turns_beside_it < 20) return now;
-    if (is_busy.exchange(false) || (own_level() != Urgency::kControl && now < *until)) return now + 1ms;
-    if (!std::exchange(has_ended, true)) after_rest.set_value(own_level());
+    if (is_busy.exchange(false)) afterwards.set_value(own_level());
     return kNever;
   });
-  EXPECT_EQ(after_rest.get_future().get(), Urgency::kControl);
+  EXPECT_EQ(afterwards.get_future().get(), Urgency::kControl);
   EXPECT_GE(turns_beside_it, 20);
 }
 
