@@ -147,6 +147,7 @@ export interface LoggedCut extends Cut {
   output_id: string;
   notice?: string;
   off_air?: true;
+  unsure?: true;
   superseded?: true;
 }
 

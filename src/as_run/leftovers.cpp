@@ -29,14 +29,15 @@ Leftovers::Leftovers(Records& records)
       stopped_(decode<ByVolume>(records.get(kRecord).value_or(Buffer())).value_or(ByVolume())),
       has_record_(!stopped_.empty()) {}
 
-void Leftovers::note(const Production& production, const schedule::Ledger& ledger, const Wording& wording) {
+void Leftovers::note(const Production& production, const schedule::Ledger& ledger, const Wording& wording,
+                     bool saw_the_end) {
   const ScheduleState& state = ledger.state;
   VolumeHead head = state.log.volumes.back();
   Stopped stopped{state.commands};
   for (NumberedRow& row : count_rows(state, head, kForever)) {
     if (row.cause == RowCause::kRestart || row.cause == RowCause::kShowFile) continue;
     row.is_off_air = row.frame >= ledger.next && state.outputs.at(row.output).cuts.at(row.frame).is_booking();
-    stopped.cuts.push_back(wording.word(production, row));
+    stopped.cuts.emplace_back(wording.word(production, row)).is_guess |= row.is_off_air && !saw_the_end;
   }
   if (!stopped.cuts.empty()) stopped_[head.id] = std::move(stopped);
 }

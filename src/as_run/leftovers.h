@@ -13,7 +13,8 @@ class Leftovers {
  public:
   explicit Leftovers(Records& records);
 
-  void note(const Production& production, const schedule::Ledger& ledger, const Wording& wording);
+  void note(const Production& production, const schedule::Ledger& ledger, const Wording& wording,
+            bool saw_the_end);
   bool empty() const { return stopped_.empty(); }
   /// That volume goes on after all.
   void drop(VolumeId volume);

@@ -17,6 +17,7 @@ AsRunLog::AsRunLog(Node& node, Records& records, AsRunDisk& disk)
       waiting_(node, records, disk),
       volumes_(records),
       leftovers_(records),
+      doubts_(records),
       first_edition_(node.host().random()) {
   volumes_.learn(waiting_.rows().holdings());
 }
@@ -31,6 +32,7 @@ void AsRunLog::on_show() {
     if (before && !before->productions.contains(id)) unstarted_.insert(production.name);
   }
   if (before && time_) {
+    doubts_.on_show(*before, *show_, *time_);
     for (auto [id, volume] : volumes_.all()) {
       volume.note_removal(*before, *show_, *time_);
       volumes_.learn(volume);
@@ -47,7 +49,8 @@ void AsRunLog::on_show() {
   peers_.ask_again();
 }
 
-void AsRunLog::follow(const Production& production, const schedule::Ledger& ledger, FrameNumber confirmed) {
+void AsRunLog::follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
+                      FrameNumber confirmed) {
   const ScheduleState& state = ledger.state;
   Followed& followed = followed_.at(production.id);
   followed.is_joined = confirmed >= 0 && !state.log.volumes.empty();
@@ -56,6 +59,7 @@ void AsRunLog::follow(const Production& production, const schedule::Ledger& ledg
       note_stopped(production, ledger);
     return;
   }
+  if (node_.timebase().locked) doubts_.note_ticks(production, ledger, node_.timebase().show(now));
   const VolumeHead before = followed.follower.head();
   const LogFollower::News news = followed.follower.follow(state, confirmed);
   const VolumeHead& head = followed.follower.head();
@@ -67,7 +71,9 @@ void AsRunLog::follow(const Production& production, const schedule::Ledger& ledg
                       .routers = production.routers,
                       .commands = state.commands});
   for (const NumberedRow& numbered : news.rows) {
-    if (AsRun row = wording_.word(production, numbered); !has(row)) waiting_.add(std::move(row));
+    AsRun row = wording_.word(production, numbered);
+    doubts_.mark(production.id, state.log, numbered, row);
+    if (!has(row)) waiting_.add(std::move(row));
   }
   waiting_.park();
 }
@@ -75,7 +81,14 @@ void AsRunLog::follow(const Production& production, const schedule::Ledger& ledg
 void AsRunLog::note_stopped(const Production& production, const schedule::Ledger& ledger) {
   if (ledger.state.log.volumes.empty() || !ledger.has_run()) return;
   volumes_.learn_commands(ledger.state.log.volumes.back().id, ledger.state.commands);
-  leftovers_.note(production, ledger, wording_);
+  leftovers_.note(
+      production, ledger, wording_,
+      doubts_.saw_the_end(ledger.state.log.volumes.back().id, ledger.state.rate.capture(ledger.next)));
+}
+
+void AsRunLog::close() {
+  volumes_.save();
+  doubts_.close();
 }
 
 void AsRunLog::join(const Production& production, const schedule::Ledger& ledger) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "as_run/copier.h"
+#include "as_run/doubts.h"
 #include "as_run/follower.h"
 #include "as_run/leftovers.h"
 #include "as_run/volume_list.h"
@@ -19,7 +20,8 @@ class AsRunLog {
   void on_show();
   /// Adds what has happened up to `confirmed`, which is negative unless the router is in a generation. Call
   /// it before the schedule's save of that turn is begun.
-  void follow(const Production& production, const schedule::Ledger& ledger, FrameNumber confirmed);
+  void follow(MonoTime now, const Production& production, const schedule::Ledger& ledger,
+              FrameNumber confirmed);
   /// What the schedule must be told, of the newest file and of earlier rows.
   std::map<Id, SoundRules> sounds_of(const Production& production, const ScheduleState& state) const {
     return wording_.sounds_of(production, state.log);
@@ -30,7 +32,7 @@ class AsRunLog {
   /// Call it in each turn, after `follow`.
   MonoTime poll(MonoTime now);
   /// The router stops in good order.
-  void close() { volumes_.save(); }
+  void close();
   /// Whether it follows that production, and has every row that its peers, or any router that answers, have.
   bool has_whole_log(Id production) const;
   /// Likewise for the productions that have left the show, at one of the catalogue's routers.
@@ -79,6 +81,7 @@ class AsRunLog {
   WaitingRows waiting_;
   VolumeList volumes_;
   Leftovers leftovers_;
+  RowDoubts doubts_;
   LogPeers peers_{node_};
   Copier copier_{node_, disk_, peers_};
   std::map<Id, Followed> followed_;  ///< By production.

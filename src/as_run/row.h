@@ -46,6 +46,7 @@ struct AsRun {
   CommandId id;            ///< A notice has no sender.
   Level sound_levels = 0;  ///< The last of `sources` are what these carried, whether they followed or not.
   /// Its router lacked the show file by which it aired, so its names and sounds may be another file's.
+  /// Or it cannot tell whether a booking aired (as_run/doubts.h).
   bool is_guess = false;
   VolumeId volume{};
   RowNumber number = 0;
@@ -63,10 +64,10 @@ struct AsRun {
   FrameNumber frame() const { return production.rate.frame_at(time + dated_ahead); }
   bool is_notice() const { return cause == Cause::kRestart || cause == Cause::kShowFile; }
   /// Of a restart, the first frame whose tick had not been saved. From then until the restart, the air may
-  /// have had cuts that the log lacks.
-  FrameNumber unsure_from() const {
-    return cause == Cause::kRestart ? static_cast<FrameNumber>(id.sequence) : 0;
-  }
+  /// have had cuts that the log lacks. Of a file that removed a level, the first frame that may have lacked
+  /// it.
+  FrameNumber unsure_from() const { return is_notice() ? static_cast<FrameNumber>(id.sequence) : 0; }
+  bool may_have_aired() const { return is_off_air && is_guess; }
   bool has_names() const;
   /// A cut that aired just before a power cut can be numbered by two generations, and each router numbers for
   /// itself what an older release stored. Of the rows for one place, a search gives the best.

@@ -334,6 +334,10 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
   if (answer["result"] == "unknown" && stranding.catalogue && !options.is_order)
     fmt::print("--force gives the catalogue its order.\n");
   const std::uint64_t number = print_outcome(next.file, answer);
+  for (const auto& [id, flow] : next.from->output_flows) {
+    if (!next.to->output_flows.contains(id) && next.to->outputs.contains(flow.output))
+      fmt::print("  {} stops at once, about one delay before that frame\n", next.from->name_of(id));
+  }
   mark_applied(options.file, next.file, key.id, number);
   note_version(show.secrets, {key.id, number, next.file});
   for (const std::string& production : stranding.productions) {

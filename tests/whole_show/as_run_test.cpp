@@ -248,7 +248,7 @@ TEST(AsRunLog, KnownBugACutThatAirsWhileAllDisksHangOutlastsAPowerCut) {
 }
 
 /// journal/bug-log-what-is-left.md explains this and the next.
-TEST(AsRunLog, KnownBugABookingThatAirsWhileAllDisksHangIsGivenAsAired) {
+TEST(AsRunLog, ABookingThatAirsWhileAllDisksHangIsNotSurelyOffAir) {
   Studio studio;
   const FrameNumber frame = studio.leaving_in(2s);
   studio.press(Take{to(2), frame, frame, true});
@@ -257,7 +257,8 @@ TEST(AsRunLog, KnownBugABookingThatAirsWhileAllDisksHangIsGivenAsAired) {
   ASSERT_EQ(studio.shown(frame), "v1/cam2");
   restart(studio, kRouters, studio.show);
   const AsRun booking = fetch(studio, {{.operators = {"anna"}}}).cuts.at(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(booking.is_off_air), "is_off_air");
+  EXPECT_THAT(as_run_json({booking}, ""), testing::HasSubstr(R"("unsure":true)"));
+  EXPECT_THAT(as_run_csv_rows({booking}), testing::HasSubstr(R"("","unsure",0,0,)"));
 }
 
 TEST(AsRunLog, KnownBugAnyNumberOfRowsWaitForAFullDisk) {
@@ -414,6 +415,42 @@ TEST(AsRunLog, ABookingThatFellDueOffAirSaysSo) {
     EXPECT_EQ(was_dark, cut.frame() == frames[1]);
     EXPECT_EQ(as_run_json({cut}, "").find(R"("off_air":true)") != std::string::npos, was_dark);
     EXPECT_EQ(as_run_csv_rows({cut}).find(R"("","off_air",0,0,)") != std::string::npos, was_dark);
+  }
+}
+
+TEST(AsRunLog, ABookingIsSurelyOffAirAfterAnOrderlyStopOrIfARouterRanOn) {
+  for (const bool is_orderly : {true, false}) {
+    Studio studio;
+    const FrameNumber frame = studio.leaving_in(3s);
+    studio.press(Take{to(2), frame, frame, true});
+    const auto stopped = std::span(kRouters).first(is_orderly ? 3 : 2);
+    if (is_orderly) stop_in_order(studio, stopped);
+    for (const std::string& router : stopped) kill(studio, router);
+    studio.world.run_for(4s);
+    restart(studio, stopped, studio.show);
+    studio.world.run_for(20s);
+    ASSERT_NE(studio.shown(frame), "v1/cam2");
+    const AsRun booking = fetch(studio, {{.operators = {"anna"}}}).cuts.at(0);
+    EXPECT_TRUE(booking.is_off_air) << is_orderly;
+    EXPECT_FALSE(booking.may_have_aired()) << is_orderly;
+  }
+}
+
+TEST(AsRunLog, ABookingThatFellDueInAStallIsMarkedButNotOneThatASingleRouterSleptThrough) {
+  for (const std::size_t paused : {1, 2}) {
+    Studio studio;
+    const FrameNumber frame = studio.leaving_in(1s);
+    studio.press(Take{to(2), frame, frame, true});
+    studio.world.run_until(studio.show->productions.at(kHome).due(studio.show->rate, frame) - 400ms);
+    const auto routers = std::span(kRouters).first(paused);
+    for (const std::string& router : routers) studio.cluster.machine(id_of(router)).pause();
+    studio.world.run_for(1s);
+    for (const std::string& router : routers) studio.cluster.machine(id_of(router)).resume();
+    studio.world.run_for(40s);
+    ASSERT_EQ(studio.shown(frame) == "v1/cam2", paused == 1);
+    for (const std::string& router : kRouters)
+      EXPECT_THAT(rows_of(studio, router), ElementsAre(testing::Field(&AsRun::is_off_air, paused == 2)))
+          << router;
   }
 }
 

@@ -112,7 +112,9 @@ std::string as_run_json(const std::vector<AsRun>& cuts, const std::string& next,
                     cut.frame(), fmt::gmtime(utc / 1s), utc / 1ms % 1000,
                     timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()), sound,
                     json_origin(cut), is_exact(cut), is_fallback(cut),
-                    cut.is_off_air ? R"(,"off_air":true)" : "",
+                    cut.may_have_aired() ? R"(,"off_air":true,"unsure":true)"
+                    : cut.is_off_air     ? R"(,"off_air":true)"
+                                         : "",
                     cut.is_superseded       ? R"(,"superseded":true)"
                     : cut.dated_ahead > 0ns ? R"(,"dated_ahead":true)"
                                             : ""));
@@ -131,6 +133,7 @@ std::string as_run_csv_rows(const std::vector<AsRun>& cuts) {
                             : csv_row(cut, cut.operator_name, cut.id.sender, cut.id.sequence, is_exact(cut));
     // The columns are fixed, so a cut's mark is a notice after it.
     if (cut.is_off_air) text += csv_row(cut, "", "off_air", 0, false);
+    if (cut.may_have_aired()) text += csv_row(cut, "", "unsure", 0, false);
     if (cut.is_superseded) text += csv_row(cut, "", "superseded", 0, false);
   }
   return text;

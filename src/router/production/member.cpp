@@ -131,7 +131,7 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   if (effects.other_history) keep_other_history(now, *std::move(effects.other_history));
   if (std::exchange(divergences_, member_.counters().divergences) != divergences_)
     diverged_alarm_until_ = now + kMendedAlarmLasts;
-  if (usher_.is_seated()) log_.follow(*production_, member_.ledger(), member_.confirmed());
+  if (usher_.is_seated()) log_.follow(now, *production_, member_.ledger(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow(member_.take_state_before_adoption());
 

@@ -1,4 +1,5 @@
 """The log has what each level carried. A file removes a second level, which stops about a delay before the frame that `apply` prints.
+So `apply` must say that, and the log's notice must be unsure from no later than the first frame that lacks it.
 
 With --control the level stays, and the file changes its `initial`.
 """
@@ -33,4 +34,6 @@ with Sources([camera, *sounds]), monitors, Show(OLD) as show:
     if len(aired) < 50:
         give_up("the level did not air")
     early = int(printed[1]) - 1 - max(aired)
-    conclude(early <= 2, f"the mix stopped {early} frames before the printed frame")
+    unsure_from = [row["unsure_from"] for row in show.log_rows("p/out") if row.get("notice") == "show_file" and "unsure_from" in row]
+    is_told = "sound2 stops at once" in said and len(unsure_from) == 1 and max(aired) - 150 < unsure_from[0] <= max(aired) + 1
+    conclude(early <= 2 or is_told, f"the mix stopped {early} frames before the printed frame, and the log is unsure from {unsure_from}")
