@@ -85,6 +85,8 @@ The last column names what a later entry has replaced.
 | [truth-about-the-air](truth-about-the-air.md) | Asking the receivers what viewers get, and a `peer_down` that was false. | |
 | [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
 | [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
+| [teams-apart](teams-apart.md) | Tokens that outlived their production, defaults that read another, and why a dead one still bars a removal. | |
+| [console-records](console-records.md) | Deleted pages, a booking that never aired, and six more things that the console lost or misreported. | |
 | [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
 | [console-trial-left](console-trial-left.md) | Telling a dead hub from a desk that is cut off, when a path is lossy, and a second trial. | |
 | [panels](panels.md) | Distinct labels that stay put, who owns a protect, and why a go empties its group. | |
@@ -111,6 +113,10 @@ The last column names what a later entry has replaced.
 | [rtp-pictures-not-packets](rtp-pictures-not-packets.md) | Why the fabric carries pictures, and receivers make new packets. | |
 | [rtp-frame-numbers](rtp-frame-numbers.md) | Numbering a camera that runs free, without flapping. | |
 | [rtp-senders](rtp-senders.md) | Who holds a camera, and how an alarm finds the cause. | |
+| [sender-proved-gone](sender-proved-gone.md) | Why an input never gives up its sender on a time-out. | |
+| [send-only-to-your-own](send-only-to-your-own.md) | Why NMOS refuses a new address beside a silent receiver, and a group waits for its route. | |
+| [twins-wait](twins-wait.md) | Why a takeover by arrival waits 2 s for pictures, and not for cues. | |
+| [sound-in-doubt](sound-in-doubt.md) | Holding sound that may have another rate, and when to raise the alarm. | |
 | [interlace](interlace.md) | Why two fields cross as one picture, and how they are paired. | |
 | [rtp-pacing](rtp-pacing.md) | Keeping to ST 2110-21 when threads wake late, and what is too late to send. | |
 | [rtp-without-copies](rtp-without-copies.md) | Building a frame only if it is sent, sending from the frame, and what Kestrel costs with real RTP. | |
