@@ -144,7 +144,7 @@ export class AsRun {
       this.#desk.timeOf(cut),
       String(frame),
       output,
-      `${cameras.join(" + ")}${isKept ? " (unchanged)" : ""}${cut.off_air ? " (fell due off air)" : ""}${cut.superseded ? " (only at a hub that had been replaced)" : ""}`,
+      `${cameras.join(" + ")}${isKept ? " (unchanged)" : ""}${cut.off_air ? ` (fell due off air${cut.unsure ? ", as far as the routers can tell" : ""})` : ""}${cut.superseded ? " (only at a hub that had been replaced)" : ""}`,
       heard.map((sound) => sound ?? "silence").join(" + "),
       operator ?? `(${notice?.replace("_", " ")})`,
     ];

@@ -422,6 +422,7 @@ The last column names what a later entry has replaced.
 | [a-paused-timekeeper-moves-the-show](bug-a-paused-timekeeper-moves-the-show.md) | A pause of one timekeeper's crystal moved the whole show, and a lock on slow paths claimed too much. |
 | [on-air-with-nothing-leaving](bug-on-air-with-nothing-leaving.md) | `air` said on air with nothing leaving, and off air with nothing lost. |
 | [incidents-invent-outages](bug-incidents-invent-outages.md) | Incidents told of outages that had cost no frame. |
+| [log-is-sure-of-what-it-cannot-know](bug-log-is-sure-of-what-it-cannot-know.md) | The log was sure whether a booking had aired, and when a removed level stopped. |
 | [one-destination-off](bug-one-destination-off.md) | An output read as on air with one of its destinations off. |
 | [one-host-through-a-production](bug-one-host-through-a-production.md) | One wrong host moved the show by way of its hub's production. |
 | [one-number-in-two-productions](bug-one-number-in-two-productions.md) | Two commands under one number are both obeyed, in two productions. |

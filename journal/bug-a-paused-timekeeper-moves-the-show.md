@@ -26,7 +26,10 @@ the time that it airs by. Others leave out a source that has jumped for 4 s, whi
 **Result.** In `ClockPauses.*`, with 5 ms of jitter and pauses of 5 ms to 20 s, no other node moves by 2 ms. With all five timekeepers paused in turn, 0.3 to 3 s apart, none moves by 3 ms.
 The clock's tests also pass on eight other seeds.
 
-**Limits.** If every timekeeper that is heard pauses at once, the probes are those of hosts that have all stepped, and show time follows the hosts at 100 ppm.
+**What real processes then showed.** With three timekeepers paused in turn, half a second apart, the show still lost the time. The hosts had been compared by their offsets, which say nothing once show time is
+apart from them, so now their jumps are. And a second pause within the clean run spoilt it, so a round trip that seems shorter must now be seen twice.
+
+**Limits.** If every timekeeper that is heard pauses within about half a second, the probes are those of hosts that have all stepped, and show time follows the hosts at 100 ppm.
 A jump of under about 2 ms is followed, and steered out at that pace too.
 
 ## A lock on slow paths claimed too much

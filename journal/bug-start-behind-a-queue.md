@@ -16,4 +16,4 @@ With a wrong host, or delays in the file that are over 2 ms out, the node is sti
 
 The rule has a mirror, which the test of the media fixes found. Let both ways be 20 ms longer than the file says, and the host be 20 ms out. Every probe and every
 reading of the host is then the same as with a true host behind a one-way queue of 40 ms. Any rule is wrong in one of the two. Taking the rule out would be wrong behind
-every queue, while the mirror needs two faults that match within 2 ms, so it stays. `KnownBug.ANodeWhoseHostIsOutByJustWhatItsRouteHasGrownLocksTrue` is expected to fail.
+every queue, while the mirror needs two faults that match within 2 ms, so it stays. The node now [tells of its doubt](bug-a-paused-timekeeper-moves-the-show.md).

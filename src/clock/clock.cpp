@@ -1,7 +1,5 @@
 #include "clock/clock.h"
 
-#include "clock/jump_vote.h"
-
 namespace framelock {
 namespace {
 
@@ -35,8 +33,6 @@ constexpr double kMaxSkew = 5000e-6;
 /// How fast the error is taken to grow with no reference, as in NTP (RFC 5905, PHI).
 constexpr double kCoastingDrift = 15e-6;
 constexpr Duration kWrongFor = 1s;
-/// A timekeeper whose time has jumped is given this long to find that out, before it is heeded again.
-constexpr Duration kJumpJudgedWithin = 4s;
 constexpr double kCatchUpSeconds = 0.5;
 
 /// The largest error with which a node goes on air. A queue or a burst of jitter is waited out, but not for
@@ -252,10 +248,25 @@ Clock::Survey Clock::survey(MonoTime now, ShowTime host) const {
 /// Lopsided paths give sources offsets of their own, so only a change of one is a jump.
 void Clock::note_offsets(MonoTime now) {
   for (auto& [id, source] : sources_) {
-    if (!source.report.on_air || now < std::max(source.clock.jumped_at(), made_up_at_) + kJumpJudgedWithin)
-      continue;
-    if (const auto heeded = opinion(now, id, *source.report.on_air)) source.usual_offset = heeded->offset;
+    const auto heeded = source.report.on_air ? opinion(now, id, *source.report.on_air) : std::nullopt;
+    if (!heeded) continue;
+    const bool may_have_jumped = now < std::max(source.clock.jumped_at(), made_up_at_) + kJumpJudgedWithin;
+    if (!may_have_jumped || std::abs(heeded->offset - source.usual_offset) <= kLeastJump)
+      source.usual_offset = heeded->offset;
   }
+}
+
+std::vector<Opinion> Clock::follow_host_jumps(MonoTime now, const Opinion& own_host) {
+  std::vector<Opinion> jumps;
+  if (!timebase_.locked) return jumps;
+  if (self().timekeeper) jumps.push_back({host_jump_.follow(now, own_host.offset)});
+  for (const Id id : other_timekeepers_) {
+    Source* source = lookup(sources_, id);
+    if (source == nullptr || now - source->heard > kSourceLife) continue;
+    if (const auto heeded = opinion(now, id, {.time = source->report.host}))
+      jumps.push_back({source->host_jump.follow(now, heeded->offset)});
+  }
+  return jumps;
 }
 
 /// Its own crystal has stood still, or leapt. What is too much to slew out needs a new lock.
@@ -390,7 +401,8 @@ void Clock::set_time(MonoTime now, ShowTime host) {
   state_.correction = {};
   Survey found = survey(now, host);
   const std::size_t timekeepers = other_timekeepers_.size() + (self().timekeeper ? 1 : 0);
-  if (const double missed = time_missed(found.jumps, self().timekeeper, found.hosts, timekeepers);
+  if (const double missed =
+          time_missed(found.jumps, self().timekeeper, follow_host_jumps(now, found.own_host), timekeepers);
       missed != 0) {
     make_up(now, missed);
     if (!timebase_.locked) return;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "clock/host_rate.h"
+#include "clock/jump_vote.h"
 #include "clock/opinion.h"
 #include "clock/peer_clock.h"
 #include "show/show.h"
@@ -72,6 +73,7 @@ class Clock {
     MonoTime heard = MonoTime::min();
     MonoTime heard_since;  ///< With no silence as long as a source's life.
     HostRate host_rate;
+    HostJump host_jump;
     double usual_offset = 0;  ///< Of its show time, before any jump that is still to be judged.
   };
   struct Survey {
@@ -102,6 +104,7 @@ class Clock {
   Survey survey(MonoTime now, ShowTime host) const;
   void make_up(MonoTime now, double missed);
   void note_offsets(MonoTime now);
+  std::vector<Opinion> follow_host_jumps(MonoTime now, const Opinion& own_host);
   void set_time(MonoTime now, ShowTime host);
   void air_time(MonoTime now);
   std::optional<bool> do_most_hosts_agree(const Survey& survey, const Opinion& time) const;
@@ -130,6 +133,7 @@ class Clock {
   bool is_queue_blamed_ = false;  ///< For why the probes did not bear out its presumed time.
   ClockState state_;
   HostRate host_rate_;
+  HostJump host_jump_;
   double steady_skew_ = 0;
   ShowTime locked_since_;
   bool confirmed_ = false;              ///< As in OnAir.

@@ -6,6 +6,13 @@
 
 namespace framelock {
 
+double HostJump::follow(MonoTime now, double offset) {
+  // The crystals' jump is found a little later than the host's.
+  if (std::abs(offset - usual_) <= kLeastJump || now > usual_at_ + 2 * kJumpJudgedWithin)
+    std::tie(usual_, usual_at_) = std::pair(offset, now);
+  return offset - usual_;
+}
+
 /// Machines that share a hypervisor are paused together, so the hosts' clocks are asked first. If they bear
 /// out neither side, the crystals decide. Of equal sides the later is right, since a pause only loses time.
 double time_missed(std::vector<Opinion> jumps, bool is_timekeeper, const std::vector<Opinion>& hosts,

@@ -44,6 +44,11 @@ void PathReader::blame_queue(double offset) {
   begin_again();
 }
 
+bool PathReader::seems_quicker() const {
+  return usual_ && !out_.delays.empty() &&
+         std::ranges::min(out_.delays) + std::ranges::min(back_.delays) < *usual_ - kLeastJump;
+}
+
 void PathReader::begin_again() {
   out_.delays.clear();
   back_.delays.clear();

@@ -44,6 +44,8 @@ class PathReader {
   void add(const Exchange& exchange, double out, double back);
   /// Whether either way was much quicker than it usually can be.
   bool is_too_quick(double out, double back) const { return out < least_out_ || back < least_back_; }
+  /// Whether this run so far has a round trip that is shorter than the usual one.
+  bool seems_quicker() const;
   /// Forgets this run, and how quick each way can be.
   void begin_again();
   /// The last reading has moved the prediction by `offset`.

@@ -80,7 +80,12 @@ void PeerClock::add(Path path, const Exchange& exchange, Duration longest_run) {
   reader.add(exchange, out, back);
   const bool long_enough =
       now - run_start_ >= std::min((now - upset_at_) * kRunShareOfAge, to_seconds(longest_run));
-  if (reader.probes() >= (long_enough ? kRunProbes : kMaxRunProbes)) read_paths(now);
+  if (reader.probes() < (long_enough ? kRunProbes : kMaxRunProbes)) return;
+  // The other clock may have jumped in turn, during this run. A quicker route will still be there in the
+  // next.
+  is_asked_again_ =
+      is_in_question_ && !is_asked_again_ && std::ranges::any_of(paths_, &PathReader::seems_quicker);
+  is_asked_again_ ? question(exchange.received) : read_paths(now);
 }
 
 void PeerClock::read_paths(double now) {
@@ -117,9 +122,9 @@ void PeerClock::measure(double now, const std::vector<PathReading>& readings) {
     offset += reading.weight * reading.offset;
     variance += squared(reading.weight * reading.noise);
   }
-  if (std::exchange(is_in_question_, false) && !median.is_quicker &&
-      std::abs(offset / weight) > kLeastJump + median.noise) {
-    filter_.expect_jump(offset / weight);
+  if (std::exchange(is_in_question_, false) && !median.is_quicker) {
+    // Two that have jumped alike show nothing here.
+    if (std::abs(offset / weight) > kLeastJump + median.noise) filter_.expect_jump(offset / weight);
     jumped_at_ = origin_ + from_seconds(now);
   }
   // A noisy run may straddle a change of route. Then all paths err alike, and together are no surer than one.

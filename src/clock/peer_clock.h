@@ -31,7 +31,7 @@ class PeerClock {
   /// A probe has come too quickly, as after either machine has been paused, and the paths have not been read
   /// since.
   bool is_in_question() const { return is_in_question_; }
-  /// When it was last found that one of the two clocks had jumped.
+  /// When it last found that either clock may have jumped, and that no quicker route explains it.
   MonoTime jumped_at() const { return jumped_at_; }
   /// How long it is since the first probe, or the last surprise.
   Duration settled_for(MonoTime now) const { return now - origin_ - from_seconds(upset_at_); }
@@ -71,6 +71,7 @@ class PeerClock {
   double upset_at_ = 0;
   MonoTime questioned_at_ = MonoTime::min();
   bool is_in_question_ = false;
+  bool is_asked_again_ = false;
   MonoTime jumped_at_ = MonoTime::min();
 };
 

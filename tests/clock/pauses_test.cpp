@@ -12,7 +12,7 @@ constexpr std::array kTimekeepers{"london/r1", "london/r2", "madrid/r1", "madrid
 
 /// London's first router is the senior timekeeper.
 struct Paused : ClockRig {
-  Paused() {
+  explicit Paused(auto&&... show) : ClockRig(show...) {
     start("london/r1");
     world.run_for(4s);
     for (sim::Machine* each : machines()) {
@@ -92,6 +92,27 @@ TEST(ClockPauses, EveryTimekeeperInTurn) {
     }
     EXPECT_LT(rig.worst_but(all, 20s), 3);
     EXPECT_THAT(rig.watch(5s), StaysWithin(3ms));
+  }
+}
+
+TEST(ClockPauses, EveryTimekeeperOfOneHubInTurnWhileTheShowIsApartFromItsHosts) {
+  const Names all{"london/r1", "london/r2", "london/r3"};
+  for (const Duration length : {10ms, 30ms, 39ms, 300ms}) {
+    for (const Duration apart : {500ms, 600ms, 700ms, 800ms, 1000ms, 1500ms, 3000ms}) {
+      SCOPED_TRACE(fmt::format("{} ms, {} ms apart", to_ms(length), to_ms(apart)));
+      Paused rig(small_show());
+      rig.set_clocks("london", 20ms);
+      rig.world.run_for(10s);
+      const double before = rig.error_ms(rig.machine("london/r1"));
+      for (const std::string& name : all) {
+        rig.pause({name}, length);
+        rig.world.run_for(apart);
+      }
+      // It steers toward its hosts meanwhile, by 0.1 ms a second.
+      EXPECT_LT(rig.worst_but(all, 23s), before + 5);
+      for (const sim::Machine* each : rig.machines())
+        EXPECT_NEAR(rig.error_ms(*each), before + 2.7, 2) << each->config().name;
+    }
   }
 }
 
