@@ -7,7 +7,7 @@ A desk turns names into ids by the show file that it has, and routers saw only t
 | what happened | case |
 | --- | --- |
 | A desk that had missed a swap of names aired the other camera, once the routers had restarted. They kept old names only in memory. | `away_desk_misreads_swapped_names --fresh --restart` |
-| It did so too after a swap and a swap back, since the first file and the last agreed. | `away_desk_misses_a_swap_and_its_undoing` |
+| It did so too after a swap and a swap back, since the first file and the last agreed. Or it read a name that only the skipped file had brought by the file after that. | `away_desk_misses_a_swap_and_its_undoing` |
 | With no fault, a take that had aired was `refused`, or got 400, when it was retried at a desk that had the new file a moment sooner. | `retry_is_read_by_newer_names` |
 | A reused number was `unknown` after any file at all, since routers doubted every older version. | `reused_number_is_unknown_as_a_file_arrives` |
 

@@ -109,10 +109,12 @@ class Reader {
       return {{only_asking(*before)}, {{"reason", error.what()}}};
     }
     // It may have been pressed before that reload.
-    if (read_by_former(kUsualPatience, [&](const Press& before) { return !mean_the_same(before, press); }))
-      reject(type_,
-             "a reload has just given one of its names to something else; check it, and send it again");
-    return {{std::move(press)}};
+    if (!read_by_former(kUsualPatience, [&](const Press& before) { return !mean_the_same(before, press); }))
+      return {{std::move(press)}};
+    const std::string cause =
+        "a reload has just given one of its names to something else; check it, and send it ";
+    if (!unread.sequence) reject(type_, cause + "again");
+    return {{only_asking(std::move(press))}, {{"reason", cause + "under a new number"}}};
   }
 
  private:
@@ -157,6 +159,18 @@ class Reader {
     return false;
   }
 
+  /// Whether the desk has skipped a file that may have passed names on since that frame.
+  bool may_have_missed_names(FrameNumber pressed) const {
+    for (std::size_t at = 0; at < desk_.former_shows().size(); ++at) {
+      const DeskHandle::FormerShow& before = desk_.former_shows()[at];
+      const Show& next = show_after(at);
+      if (next.turnover.count != before.show->turnover.count && may_have_missed_a_file(before, next) &&
+          pressed < desk_.show()->rate.frame_at(next.applied_at))
+        return true;
+    }
+    return false;
+  }
+
   /// One file may take two versions, of which a desk that keeps up may skip the first, its proposal.
   bool may_have_missed_a_file(const DeskHandle::FormerShow& former, const Show& next) const {
     const bool came_late =
@@ -167,8 +181,8 @@ class Reader {
   /// It may have been pressed under a still earlier file, which this desk never had.
   Readings read_by(const Show& show, Press press) const {
     press.version = show.version;
-    if (predates_the_desk(press) && show.version > 1 &&
-        *press.pressed_frame < show.rate.frame_at(show.applied_at))
+    if (show.version > 1 && *press.pressed_frame < show.rate.frame_at(show.applied_at) &&
+        (predates_the_desk(press) || may_have_missed_names(*press.pressed_frame)))
       return in_doubt(std::move(press));
     return {{std::move(press)}};
   }

@@ -1,11 +1,15 @@
 """switching.md: a dated command means the names of its press. b/desk is cut off while a file swaps the names of two cameras, and another swaps them back.
-A take from between the two reaches it once it has the last file, in which the names are as it knew them. It airs the other camera. --control swaps nothing."""
+A take from between the two reaches it once it has the last file, in which the names are as it knew them. It airs the other camera.
+With --new-name the first file gives the camera a new name, and the second passes that on. --control swaps nothing."""
+import sys
 import threading
 import time
 
 from known_rig import CONTROL, Plant, cut_off, expect, finish, frame_now, give_up, own_namespaces, production, routers, show_text, wait_for
 
 own_namespaces()
+NAME = "goal" if "--new-name" in sys.argv and not CONTROL else "left"
+BETWEEN, LAST = (["goal", "right"], ["left", "goal"]) if NAME == "goal" else (["left", "right"] if CONTROL else ["right", "left"], ["left", "right"])
 NODES = ["v", *routers("a"), "a/receiver", "a/desk", "b/desk"]
 
 
@@ -28,15 +32,15 @@ with Plant(text(["left", "right"], 30)) as plant:
     plant.settle(routers("a"))
     wait_for(lambda: plant.is_live("b/desk"), 10) or give_up("b/desk does not follow the production")
     cut_off(["b/desk"], NODES[:-1])
-    apply(["left", "right"] if CONTROL else ["right", "left"], 2)
-    take = {"changes": {"p/out0": ["v/left"]}, "sender": "c", "sequence": 1, "patience_ms": 60000, "pressed_frame": frame_now()}
-    apply(["left", "right"], 3)
+    apply(BETWEEN, 2)
+    take = {"changes": {"p/out0": [f"v/{NAME}"]}, "sender": "c", "sequence": 1, "patience_ms": 60000, "pressed_frame": frame_now()}
+    apply(LAST, 3)
     cut_off()
     wait_for(lambda: "as version 3" in plant.log("b/desk") and plant.is_live("b/desk"), 20) or give_up("b/desk did not get the file")
     time.sleep(0.5)
     answer = plant.call("/v1/takes", take, "b/desk")[1]
     time.sleep(1)
     program = plant.outputs()["p/out0"]["program"]
-    meant = "v/left" if CONTROL else "v/right"
+    meant = "v/" + LAST[BETWEEN.index(NAME)]
     expect("the camera that had that name airs, or there is no cut", (answer, program), program == [meant if answer.get("result") == "ack" else "v/cam0"])
 finish()

@@ -1,9 +1,11 @@
 """promises.md: every retry gets the first answer. Two takes are acknowledged, and a file then swaps the name of one's camera and renames the other's.
 Their retries have a date after that file, as when a desk that had yet to get it read the first tries. One is `refused`, and the other gets 400.
---control changes no name."""
+With --undated they have no date, and come as soon as the desk has the file. --control changes no name."""
+import sys
+import threading
 import time
 
-from known_rig import CONTROL, Plant, expect, finish, frame_now, give_up, production, routers, show_text
+from known_rig import CONTROL, Plant, expect, finish, frame_now, give_up, production, routers, show_text, wait_for
 
 NODES = ["v", *routers("a"), "a/receiver", "a/desk"]
 
@@ -22,9 +24,11 @@ with Plant(text(["left", "right", "wide"], 30)) as plant:
     firsts = [plant.call("/v1/takes", take)[1] for take in takes]
     if any(first.get("result") != "ack" for first in firsts):
         give_up(firsts)
-    plant.apply(text(["left", "right", "wide"] if CONTROL else ["right", "left", "goal"], 31))
-    time.sleep(0.5)
+    plant.write(text(["left", "right", "wide"] if CONTROL else ["right", "left", "goal"], 31))
+    threading.Thread(target=plant.run, args=("apply", "--force", "show.toml"), daemon=True).start()
+    wait_for(lambda: "as version 2" in plant.log("a/desk"), 20, 0.01) or give_up("the file was not applied")
+    time.sleep(0.3)
     for take, first in zip(takes, firsts):
-        again = plant.call("/v1/takes", take | {"pressed_frame": frame_now()})[1]
+        again = plant.call("/v1/takes", take if "--undated" in sys.argv else take | {"pressed_frame": frame_now()})[1]
         expect("the first answer", again, (again.get("result"), again.get("frame")) == ("ack", first["frame"]))
 finish()
