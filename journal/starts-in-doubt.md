@@ -15,6 +15,9 @@ Each commit counts up a serial in the store, and then in a file in memory. If bo
 - A kill during a sync leaves the store one ahead of the note. That passes, and one behind does not.
 - `/run` was the plan. It is on the disk in many containers, where it would be rolled back with the store, and a service cannot write there. The note is in `/dev/shm`, must be on tmpfs, and names the kernel's boot id. No clock is read.
 
+A snapshot of a running virtual machine brings back the note and the boot id with the disk, and nothing inside the machine can tell. Before, two routers then waited for the silent desk. Now they start, unless the partner saw that disk
+get further, or a desk that is heard knows more. So this trades a sure outage after a lost hub and one crash for a loss that needs a dead router, a dead desk, a partner that was out, and such a restore. The manual says to restore without memory.
+
 It costs one more record in each commit, and one write to memory. After a reboot the order is still needed ([a limit](limits-with-proofs.md)).
 
 **A rehearsal's cuts joined the show's at an upgrade from 3.0.0.** A store with an earlier generation passed for one that had only lagged. Old stores now start unasked only if they share one generation, and stopped within 10 s of each other.
