@@ -134,7 +134,7 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
     diverged_alarm_until_ = now + kMendedAlarmLasts;
   if (std::exchange(memory_faults_, counters.memory_faults) < counters.memory_faults)
     memory_alarm_until_ = now + kMendedAlarmLasts;
-  if (usher_.is_seated()) log_.follow(*production_, member_.ledger(), member_.confirmed());
+  if (usher_.is_seated()) log_.follow(now, *production_, member_.ledger(), member_.confirmed());
   if (effects.save) saver_.start(id_, std::move(*effects.save));
   adopter_.follow(member_.take_state_before_adoption());
 
