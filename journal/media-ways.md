@@ -21,6 +21,8 @@ The floor is the least of three spans of 262 ms, so that a stall does not count 
 
 A lane that is left out has no media to measure. To forget its figure would try it again every second, at a cost of frames each time. So it carries one packet of each frame: 1.9 Mbit/s beside 23 in the second case.
 
+At first that held even if only one other path was left. A one-way delay that ended 0.3 s before the other path was cut then cost 2 to 12 frames in five seeds, where 5.0.0 lost none. Such a lane now keeps a bare copy.
+
 The deadline is apart from the plan. It is the least of the probes' figure and media's quickest packet, and with no media measured it is the frame's own due time.
 
 ## Results

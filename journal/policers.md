@@ -18,6 +18,7 @@ To tell a policer from a bad line by experiment alone would starve a lossy line.
 - **The shaper's own drops were first estimated from rates.** A sample that mixed full and lean intervals read as 15% of loss, and the rate was cut from 36 to 27 Mbit/s, where every frame was lost. They are now counted.
 - **An outage looked like a policer.** Its loss is reported half a second late, when probes are back and have forgotten it. The path was paced, and the other's cut then cost 58 frames. What was sent while probes were down is now no evidence.
 - **Shedding looked like a cure.** Behind a 5 ms queue, idle cameras were shed just as a trial began, and the limit outlived the squeeze. A trial now ends if the load falls.
+- **A limit on one path of two** outlived a 4 s squeeze, and the other path's cut then cost 184 and 263 frames in two seeds of five. A path is now shaped only if another is in trouble too, or it is alone.
 - **Creeping up on the rate while Lean** cost 46 frames at each overshoot. The rate now leaps to where spare protection fits.
 - **Letting the controller try full protection every 2 s** cost 3.5% of frames, though the shaper knew that it could not fit.
 - **Parity for the policer's loss** kept the shaper's queue full, at 36 Mbit/s where 27 would do.

@@ -67,6 +67,7 @@ LimitFinder::Change LimitFinder::add(MonoTime now, const Sample& sample) {
   }
   if (rate_ && !sample.is_silent) return follow_policer(now, sample);
   if (now < next_trial_ || !spares_probes(sample)) return Change::kNone;
+  if ((sample.is_covered || sample.is_silent) && !may_try_singly(now, sample)) return Change::kNone;
   loss_before_ = sample.loss;
   offered_ = sample.offered;
   return try_after(now, Trial::kNone, sample);
@@ -92,9 +93,14 @@ bool LimitFinder::spares_probes(const Sample& sample) const {
                               sample.probe_loss < kMostProbeShare * expected_probe_loss_);
 }
 
+bool LimitFinder::may_try_singly(MonoTime now, const Sample& sample) const {
+  return sample.loss > kLossOfBatches && !singly_until_ && now >= next_singly_;
+}
+
 LimitFinder::Change LimitFinder::try_after(MonoTime now, Trial failed, const Sample& sample) {
-  const bool may_be_policed = !sample.is_silent && spares_probes(sample);
-  if (failed == Trial::kNone && sample.loss > kLossOfBatches && !singly_until_) {
+  const bool may_be_policed = !sample.is_silent && !sample.is_covered && spares_probes(sample);
+  if (failed == Trial::kSingly) next_singly_ = now + kRestAfterFailure;
+  if (failed == Trial::kNone && may_try_singly(now, sample)) {
     trial_ = Trial::kSingly;
   } else if (failed < Trial::kSmoothly && may_be_policed) {
     trial_ = Trial::kSmoothly;
@@ -103,7 +109,7 @@ LimitFinder::Change LimitFinder::try_after(MonoTime now, Trial failed, const Sam
     trial_ = Trial::kSlowly;
     rate_ = std::max(kMargin * sample.offered * (1 - sample.loss), kLeastRate);
   } else {
-    return give_up(now + kRestAfterFailure);
+    return give_up(failed == Trial::kSlowly ? now + kRestAfterFailure : now);
   }
   return Change::kTrying;
 }

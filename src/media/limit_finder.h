@@ -20,6 +20,9 @@ class LimitFinder {
     int peers = 0;
     bool has_queue = false;
     bool is_silent = false;  ///< For seconds, probes have passed and no media has.
+    /// All other paths are sound, and spare protection covers this one. A limit would gain no frame, and
+    /// might outlast the trouble until the path is needed.
+    bool is_covered = false;
   };
   enum class Change : std::uint8_t {
     kNone,
@@ -44,6 +47,7 @@ class LimitFinder {
 
   void compare_with_probes(const Sample& sample);
   bool spares_probes(const Sample& sample) const;
+  bool may_try_singly(MonoTime now, const Sample& sample) const;
   Change try_after(MonoTime now, Trial failed, const Sample& sample);
   Change give_up(MonoTime until);
   Change keep(MonoTime now);
@@ -59,6 +63,7 @@ class LimitFinder {
 
   std::optional<MonoTime> singly_until_;
   Duration singly_for_{};
+  MonoTime next_singly_ = MonoTime::min();
 
   std::optional<double> rate_;
   double offered_ = 0;                ///< The most, since the trial began.

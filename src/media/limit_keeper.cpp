@@ -34,6 +34,10 @@ struct LimitKeeper::Watch {
   std::optional<LimitFinder::Sample> sample(MonoTime now, Node& node, const BlockedPaths& blocked, Path path);
   /// In bytes a second, or infinity.
   double stated_rate(const Node& node, Path path) const;
+  bool is_up(MonoTime now, Node& node, Path path) const {
+    return std::ranges::any_of(
+        peers, [&](const auto& peer) { return node.link(now, peer.first).paths.at(path).up; });
+  }
   void begin_sample(MonoTime now) {
     sampled = now;
     for (auto& [id, peer] : peers) peer.tally = {};
@@ -63,8 +67,7 @@ void LimitKeeper::add(Id peer, Path path, ShowTime begin, const Tally& interval)
 std::optional<LimitFinder::Sample> LimitKeeper::Watch::sample(MonoTime now, Node& node,
                                                               const BlockedPaths& blocked, Path path) {
   // An outage is reported long after its probes are back.
-  if (std::ranges::none_of(peers,
-                           [&](const auto& peer) { return node.link(now, peer.first).paths.at(path).up; })) {
+  if (!is_up(now, node, path)) {
     changed = now;
     begin_sample(now);
     return std::nullopt;
@@ -125,7 +128,16 @@ std::vector<Path> LimitKeeper::poll(MonoTime now) {
     std::erase_if(watch.peers, [&](const auto& peer) {
       return now - peer.second.last_sent > kIdleAfter || !node_.show().nodes.contains(peer.first);
     });
-    if (const auto sample = watch.sample(now, node_, blocked_, path)) {
+    if (auto sample = watch.sample(now, node_, blocked_, path)) {
+      int sound = 0;
+      int troubled = 0;
+      for (Path other = 1; other <= kMaxPaths; ++other) {
+        const Watch& its = paths_.at(other);
+        if (other == path || its.peers.empty()) continue;
+        ++(its.finder.is_suspicious() || its.finder.rate() || !its.is_up(now, node_, other) ? troubled
+                                                                                            : sound);
+      }
+      sample->is_covered = sound > 0 && troubled == 0;
       const LimitFinder::Change change = watch.finder.add(now, *sample);
       watch.begin_sample(now);
       if (change == LimitFinder::Change::kTrying) watch.changed = now;

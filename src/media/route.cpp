@@ -166,7 +166,16 @@ void Route::lay_lanes(const std::vector<PeerLink>& links, Supply supply, Duratio
   }
   if (sound_paths >= 2) return lay(up, is_up);
   // The one that is left may have died unnoticed, and one that seems down may only have lost its probes.
-  if (is_in_time(best)) return lay(ways_where(links, was_just_up), was_just_up);
+  if (is_in_time(best)) {
+    lay(ways_where(links, was_just_up), was_just_up);
+    // Or one on which media has been late may have mended, which takes half a second to show.
+    for (Lane& lane : lanes) {
+      const auto to = std::ranges::find(links, lane.peer, [](const PeerLink& each) { return each.peer->id; });
+      lane.is_in_doubt |=
+          lane.is_late && !is_in_time(lane.way) && is_in_time(to->link.paths[lane.path].way());
+    }
+    return;
+  }
 
   const Ways hoped = ways_where(links, may_be_up);
   const auto hope = heard_last(links, [&](Path path) { return is_in_time(hoped.at(path)); });
@@ -191,7 +200,9 @@ Crossing Route::narrow(Supply supply, Duration time_left) {
   if (crossing.pacing < FrameTimeline::venue_pacing(supply.rate())) first_replica = {};
   if (own_paths.any() && std::ranges::count_if(ways, [&](Duration way) { return crossing.takes(way); }) > 1)
     keep_apart(*this, crossing, time_left);
-  const auto is_left_out = [&](const Lane& lane) { return !crossing.takes(lane.way); };
+  const auto is_left_out = [&](const Lane& lane) {
+    return !crossing.takes(lane.way) && !(lane.is_late && lane.is_in_doubt);
+  };
   std::ranges::copy_if(lanes, std::back_inserter(scouts),
                        [&](const Lane& lane) { return lane.needs_scout && is_left_out(lane); });
   std::erase_if(lanes, is_left_out);

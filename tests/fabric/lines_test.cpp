@@ -114,6 +114,17 @@ TEST(Lines, LanesThatAreLateToSomeRoutersAreLeftOut) {
   EXPECT_EQ(repeats(fabric, 1s, 8s), 0);
 }
 
+TEST(Lines, APathThatWasLateCoversForTheOnlyOtherAsSoonAsItHasMended) {
+  Fabric(
+      {.seconds = 6,
+       .delay_ms = 110,
+       .network = "paths = 2, delay_ms = 55",
+       .events =
+           R"({ at_s = 1, for_s = 3, do = "delay", site = "v1", paths = [1], one_way = true, extra_ms = 60 },
+                       { at_s = 4.1, do = "cut", site = "v1", paths = [2] })"})
+      .finish();
+}
+
 TEST(Lines, DuplicatesDoNotHideLoss) {
   Fabric fabric({.mbps = 20,
                  .network = "delay_ms = 30, loss = 0.08",
@@ -187,6 +198,28 @@ TEST(Lines, ALimitIsLiftedWhenItsPolicerHasGone) {
   EXPECT_THAT(fabric.first_alarm("v1", "path_limited", 6s), HasSubstr("policer"));
   fabric.run_to(50s);
   EXPECT_EQ(fabric.alarms("v1", "path_limited") + fabric.alarms("v1", "congested"), "");
+}
+
+TEST(Lines, APolicerOnOnePathLeavesNoLimitBehindForWhenTheOtherIsCut) {
+  Scene scene = policed(38, 100'000);
+  scene.events.insert(1, "for_s = 4, paths = [1],");
+  scene.events += R"(, { at_s = 4.5, do = "cut", site = "v1", paths = [2] })";
+  scene.seconds = 7;
+  Fabric(scene).finish();
+}
+
+TEST(Lines, OutagesAreNotTakenForAPolicer) {
+  Fabric fabric({.seconds = 25, .network = "paths = 2, delay_ms = [60, 70]"});
+  fabric.run_to(0s);
+  for (Path turn = 0; turn < 10; ++turn) {
+    fabric.world.impair({.kind = Kind::kCut,
+                         .at = turn * 2500ms,
+                         .lasts = 1300ms,
+                         .site = id_of("v1"),
+                         .paths = {static_cast<Path>(1 + turn % 2)}});
+  }
+  EXPECT_EQ(fabric.first_alarm("v1", "path_limited", 25s), "");
+  fabric.finish();
 }
 
 TEST(Lines, ALossyLineIsNotTakenForAPolicer) {

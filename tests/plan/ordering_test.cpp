@@ -8,6 +8,7 @@
 #include "plan/peak_bandwidth.h"
 #include "show/load.h"
 #include "show/shows.h"
+#include "wire/port.h"
 
 namespace framelock {
 namespace {
@@ -157,6 +158,8 @@ TEST(NeedsJson, GivesPathsLinksAndPorts) {
   EXPECT_NEAR(out.at(1).at("worst_mbps").get<double>(), traffic_range(*show).worst.mbps(kOutOfV1, 2), 1);
   EXPECT_EQ(out.at(1).at("capacity_mbps"), 900);
   EXPECT_TRUE(out.at(0).at("capacity_mbps").is_null());
+  EXPECT_EQ(out.at(1).at("burst_bytes"), 112'500) << "1 ms of it";
+  EXPECT_GT(out.at(0).at("burst_bytes"), kMaxBatchBytes);
   EXPECT_EQ(json.at("links").size(), 3U);
   const auto& ports = json.at("nodes").at(2).at("ports");
   EXPECT_EQ(ports.size(), 1U + 3 * 5);
