@@ -22,6 +22,8 @@ To tell a policer from a bad line by experiment alone would starve a lossy line.
 - **Creeping up on the rate while Lean** cost 46 frames at each overshoot. The rate now leaps to where spare protection fits.
 - **Letting the controller try full protection every 2 s** cost 3.5% of frames, though the shaper knew that it could not fit.
 - **Parity for the policer's loss** kept the shaper's queue full, at 36 Mbit/s where 27 would do.
+- **Taking a cut back as soon as it had not helped** left the rate above the policer's, since it had gone on growing. Five seeds of twelve lost over 130 frames. Cuts now go deeper after growth, and three must fail.
+- **A router that was missing from a sample** made the line seem a third slower than it was, and every frame was lost. Its share is now allowed for.
 
 ## Results
 One camera of 40 Mbit/s on two paths, on real processes:
@@ -31,3 +33,6 @@ One camera of 40 Mbit/s on two paths, on real processes:
 | 113 Mbit/s, stated, with a bucket of 14 kB | none, on both paths or on one |
 | 38 Mbit/s, not stated, with a bucket of 50 kB | 30 while it was found, 7 at the first test of it, and none in the next 15 s |
 | Batches vanish | none from 6 s on |
+
+In the simulator, on 16 seeds, an unstated policer of bursts cost no frame from 4 s to 40 s. One below the usual rate cost 6 to 119 of 3,500 from 5 s on, and about 20 as a rule.
+In one seed it had not been found after 6 s. That was not traced.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "link/path_watch.h"
@@ -33,6 +34,9 @@ constexpr double kSmoothRate = 4.0 / 3;
 /// Spare protection multiplies a path's load by up to this.
 constexpr double kMostProtection = 2.6;
 constexpr double kMargin = 0.95;
+/// The rate has gone on growing while the news was on its way.
+constexpr double kMarginOfGrowth = 0.8;
+constexpr int kMostFruitlessCuts = 3;
 constexpr double kLeastRate = 125e3;
 
 /// After a cut the rate holds. That is brief at first, since the loss may have ended by itself, and grows
@@ -48,7 +52,7 @@ constexpr double kMostGrowth = 0.4;
 constexpr double kLiftedAt = 4;
 /// A load that falls below this share has been shed, which may be all that ended its loss.
 constexpr double kSteadyLoad = 0.75;
-constexpr Duration kLeapShowsIn = 4s;
+constexpr Duration kLeapShowsIn = 6s;
 constexpr Duration kRelapse = 1min;
 
 }  // namespace
@@ -132,7 +136,7 @@ LimitFinder::Change LimitFinder::keep(MonoTime now) {
                      kLongestHold);
   trial_ = Trial::kNone;
   lossy_samples_ = 0;
-  loss_before_ = 0;
+  cuts_ = 0;
   leapt_from_.reset();
   last_cut_ = now;
   return Change::kHelped;
@@ -142,11 +146,9 @@ LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& samp
   const double rate = rate_.value_or(kLeastRate);
   offered_ = std::max(offered_, sample.offered);
   // Loss that also takes the probes, or spares a peer, is not the policer's.
-  if (sample.loss - sample.probe_loss > kLeastLoss && sample.least_loss > kLeastLoss) {
-    if (now >= next_trial_) return cut(now, rate, sample.loss);
-  } else {
-    loss_before_ = 0;
-  }
+  if (sample.loss - sample.probe_loss > kLeastLoss && sample.least_loss > kLeastLoss)
+    return now >= next_trial_ ? cut(now, rate, sample) : Change::kNone;
+  cuts_ = 0;
   if (now < last_cut_ + hold_) return Change::kNone;
   // To creep past a policer would cost frames that have no spare protection. So that returns in one step.
   if (is_tight()) {
@@ -163,17 +165,23 @@ LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& samp
   return Change::kNone;
 }
 
-LimitFinder::Change LimitFinder::cut(MonoTime now, double rate, double loss) {
-  // Loss that a cut has not eased is not the policer's either, so that cut is taken back.
-  if (loss_before_ > 0 && loss > (1 + kHelpedShare) / 2 * loss_before_) {
-    rate_ = rate / (kMargin * (1 - std::exchange(loss_before_, 0)));
+LimitFinder::Change LimitFinder::cut(MonoTime now, double rate, const Sample& sample) {
+  if (cuts_ == 0) std::tie(rate_before_cuts_, loss_before_) = std::pair(rate, sample.loss);
+  // Loss that cuts have not eased is not the policer's either, so they are taken back.
+  if (++cuts_ > kMostFruitlessCuts && sample.loss > (1 + kHelpedShare) / 2 * loss_before_) {
+    rate_ = rate_before_cuts_;
+    cuts_ = 0;
     next_trial_ = now + kRestAfterFailure;
     return Change::kTrying;
   }
-  const bool has_just_leapt = leapt_from_ && now < last_cut_ + hold_ + kLeapShowsIn;
-  if (now > last_cut_ + hold_) hold_ = std::min(kHoldGrowth * hold_, kLongestHold);
-  loss_before_ = std::min(loss, kLossOfBatches);
-  rate_ = has_just_leapt ? leapt_from_ : std::max(kMargin * rate * (1 - loss_before_), kLeastRate);
+  const bool is_growing = now > last_cut_ + hold_;
+  const double passed = 1 - std::min(sample.loss, kLossOfBatches);
+  if (leapt_from_ && now < last_cut_ + hold_ + kLeapShowsIn) {
+    rate_ = std::max(*leapt_from_, kMargin * sample.offered * (1 - sample.loss));
+  } else {
+    rate_ = std::max((is_growing ? kMarginOfGrowth : kMargin) * rate * passed, kLeastRate);
+  }
+  if (is_growing) hold_ = std::min(kHoldGrowth * hold_, kLongestHold);
   leapt_from_.reset();
   last_cut_ = now;
   return Change::kTrying;

@@ -52,13 +52,13 @@ class LimitFinder {
   Change give_up(MonoTime until);
   Change keep(MonoTime now);
   Change follow_policer(MonoTime now, const Sample& sample);
-  Change cut(MonoTime now, double rate, double loss);
+  Change cut(MonoTime now, double rate, const Sample& sample);
 
   int lossy_samples_ = 0;           ///< In a row.
   double expected_probe_loss_ = 0;  ///< If they fared as media does.
 
   Trial trial_ = Trial::kNone;
-  double loss_before_ = 0;  ///< Before the trial, or before the last cut if none has been clean since.
+  double loss_before_ = 0;  ///< Before the trial, or before the cuts.
   MonoTime next_trial_ = MonoTime::min();
 
   std::optional<MonoTime> singly_until_;
@@ -69,6 +69,8 @@ class LimitFinder {
   double offered_ = 0;                ///< The most, since the trial began.
   double load_ = 0;                   ///< As last offered.
   std::optional<double> leapt_from_;  ///< The rate that was tight.
+  int cuts_ = 0;                      ///< In a row.
+  double rate_before_cuts_ = 0;
   MonoTime last_cut_;
   Duration hold_{};  ///< After a cut, before the rate grows.
   MonoTime lifted_ = MonoTime::min();

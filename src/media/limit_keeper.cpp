@@ -99,6 +99,8 @@ std::optional<LimitFinder::Sample> LimitKeeper::Watch::sample(MonoTime now, Node
   sample.span = all.intervals * kIntervalLength;
   sample.loss = static_cast<double>(all.lost) / static_cast<double>(all.packets);
   sample.probe_loss /= sample.peers;
+  // A peer that has not been counted has had its share too.
+  sample.offered *= static_cast<double>(peers.size()) / sample.peers;
   return sample;
 }
 

@@ -62,6 +62,9 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
       demand.cold_takes > 1 && (were_full_lately_ || (congestion.have_narrowed && is_load_doubled));
   answered_queue_ = std::min(answered_queue_, queue);
 
+  // A shaper's queue is no longer route, however slowly it drains.
+  if (congestion.are_tight && parity_ == LeanParity::kBareWasNoHelp) parity_ = LeanParity::kBare;
+
   const bool is_a_path_clear = congestion.clear_paths > 0;
   if ((congestion.is_losing && !is_covered) || (is_queueing_ && has_outgrown_cut(demand)) ||
       queue > std::min(answered_queue_ + kQueueGrowth, kDeepQueue)) {
