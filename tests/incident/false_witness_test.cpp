@@ -44,6 +44,8 @@ TEST_F(FalseWitness, ANodeThatWakesDoesNotProlongWhatEndedMeanwhile) {
   const std::vector<Incident> incidents = at(100);
   ASSERT_THAT(titles(100), ElementsAre("Router down: london/r3", "Desk down: oslo/desk"));
   EXPECT_EQ(incidents[0].end, kDawn + 20s);
+  for (const FactPtr& fact : facts_at(100))
+    EXPECT_TRUE(fact->subject != "london/r3" || fact->end <= kDawn + 20s) << fact->witness;
 }
 
 TEST_F(FalseWitness, ANodeThatWakesTellsOfWhatLastsFromThenOn) {
