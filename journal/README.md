@@ -29,6 +29,9 @@ The last column names what a later entry has replaced.
 | [world-saturday](world-saturday.md) | How far the target got, why two stops at once lose frames, and what its slices need. | |
 | [charging-for-work](charging-for-work.md) | The simulator charges each turn, batch and byte to a host's cores. | |
 | [shedding-by-rank](shedding-by-rank.md) | A machine that is behind gives up whole flows, in one order that all nodes share. | Its waits, by [outputs-stay-shed](bug-outputs-stay-shed.md). |
+| [overload-by-slack](overload-by-slack.md) | Carried cameras that start in turn, a lag that frames can spare, and control threads above workers. | |
+| [large-frames](large-frames.md) | Slices in any hurry, and pushes from every path, above 600 Mbit/s. | |
+| [where-the-time-goes](where-the-time-goes.md) | `every-camera` beside its limit, by phase and by thread, and every full-size run. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
