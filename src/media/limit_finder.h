@@ -20,6 +20,9 @@ class LimitFinder {
     int peers = 0;
     bool has_queue = false;
     bool is_silent = false;  ///< For seconds, probes have passed and no media has.
+    /// All other paths are sound, and spare protection covers this one. A limit would gain no frame, and
+    /// might outlast the trouble until the path is needed.
+    bool is_covered = false;
   };
   enum class Change : std::uint8_t {
     kNone,
@@ -44,26 +47,30 @@ class LimitFinder {
 
   void compare_with_probes(const Sample& sample);
   bool spares_probes(const Sample& sample) const;
+  bool may_try_singly(MonoTime now, const Sample& sample) const;
   Change try_after(MonoTime now, Trial failed, const Sample& sample);
   Change give_up(MonoTime until);
   Change keep(MonoTime now);
   Change follow_policer(MonoTime now, const Sample& sample);
-  Change cut(MonoTime now, double rate, double loss);
+  Change cut(MonoTime now, double rate, const Sample& sample);
 
   int lossy_samples_ = 0;           ///< In a row.
   double expected_probe_loss_ = 0;  ///< If they fared as media does.
 
   Trial trial_ = Trial::kNone;
-  double loss_before_ = 0;  ///< Before the trial, or before the last cut if none has been clean since.
+  double loss_before_ = 0;  ///< Before the trial, or before the cuts.
   MonoTime next_trial_ = MonoTime::min();
 
   std::optional<MonoTime> singly_until_;
   Duration singly_for_{};
+  MonoTime next_singly_ = MonoTime::min();
 
   std::optional<double> rate_;
   double offered_ = 0;                ///< The most, since the trial began.
   double load_ = 0;                   ///< As last offered.
   std::optional<double> leapt_from_;  ///< The rate that was tight.
+  int cuts_ = 0;                      ///< In a row.
+  double rate_before_cuts_ = 0;
   MonoTime last_cut_;
   Duration hold_{};  ///< After a cut, before the rate grows.
   MonoTime lifted_ = MonoTime::min();
