@@ -8,7 +8,7 @@
 
 **Fix.** If a change came meanwhile, its own newer answers are used. A sender's activation outlasts any format.
 
-**Test.** The cases `scheduled_activation_is_refused_for_an_address_that_was_left` and `new_rate_drops_a_scheduled_activation`.
+**Test.** `NmosSender.ABookingOfAnAddress*`, `LiveNmosNeighbours.AnAnswerFromBefore*`, and the case `new_rate_drops_a_scheduled_activation`.
 
 **Wrong guesses.** Throwing the old answers away let a stream of changes keep a woken receiver dark, as the test of the fix showed with `nmos_changes_keep_other_outputs_dark`.
 

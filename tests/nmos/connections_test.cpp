@@ -533,6 +533,18 @@ TEST_F(NmosSender, ABookingWhoseAddressWasGivenAwayMeanwhileLeavesTheStreamWhere
   }
 }
 
+TEST_F(NmosSender, ABookingOfAnAddressThatHasJustBeenLeftIsNotJudgedByOlderNews) {
+  PlantNode red("h/red");
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.1"), sending_to("239.1.1.2")}));
+  node_.bay.hear(sent_by(red));
+  red.connect("safe/out1", with_legs({sending_to("239.1.1.3"), sending_to("239.1.1.2")}));
+  node_.elsewhere.sent = sent_by(red);
+  ASSERT_EQ(node_.patch("world/out1", scheduled(one_leg(sending_to("239.1.1.1")), "relative", "1:0")).status,
+            202);
+  node_.bay.poll(node_.now += 2s);
+  EXPECT_EQ(sent_to(node_, "world/out1"), "239.1.1.1:5004");
+}
+
 TEST_F(NmosSender, OneThatABookingMovedBeforeItsAddressWasGivenAwayGoesBackToNoOldOne) {
   PlantNode red("h/red");
   node_.connect("world/out1", one_leg(sending_to("239.1.1.9")));

@@ -46,6 +46,41 @@ class Registry final : http::Handler {
   Latest<std::map<std::string, Json>> held_;
 };
 
+/// Stands in for another receiver, which sends nothing. But one of its answers can be made old.
+class SlowNeighbour final : http::Handler {
+ public:
+  explicit SlowNeighbour(const Address& address) {
+    http::serve(thread_, {.listen = address}, *this);
+    thread_.start();
+  }
+  ~SlowNeighbour() override { thread_.stop(); }
+
+  /// The next question is kept waiting.
+  void hold_next() { holds_next_ = true; }
+  bool has_held() const { return !holds_next_; }
+  /// Answers it, as one that had been given that address after any other receiver.
+  void say_that_it_sent_to(const Address& to) {
+    thread_.post([this, to] {
+      const SentStream sent{.to = to, .name = "old news", .order = ShowTime(4'000'000'000s)};
+      std::exchange(held_, nullptr)(sent_response({&sent, 1}));
+      questions_since_ = 0;
+    });
+  }
+  int questions_since() const { return questions_since_; }
+
+ private:
+  void handle(const http::Request& /*request*/, http::Reply reply) override {
+    if (questions_since_ >= 0) ++questions_since_;
+    holds_next_.exchange(false) ? static_cast<void>(held_ = std::move(reply)) : reply(sent_response({}));
+  }
+  void count_refusal(std::string_view cause) override { ADD_FAILURE() << cause; }
+
+  ServiceThread thread_;
+  std::atomic<bool> holds_next_ = false;
+  std::atomic<int> questions_since_ = -1;
+  http::Reply held_;
+};
+
 /// Changes the first of that node's "senders" or "receivers".
 http::Response connect_first(const Address& api, const std::string& kind, Json body,
                              const std::string& delay = "") {
@@ -284,7 +319,27 @@ TEST_F(LiveNmosNeighbours, TwoThatAreAskedAtOnceDoNotBothAgree) {
     auto first = std::async(std::launch::async, [&] { return move(0, device).status; });
     const std::array statuses{move(1, device).status, first.get()};
     ASSERT_THAT(statuses, testing::Contains(testing::AnyOf(400, 503))) << round;
+    // If both refused, one gets it by asking again. The other is then told that it is taken.
+    const int owner = statuses[0] == 200 ? 1 : 0;
+    ASSERT_TRUE(eventually([&] { return move(owner, device).status == 200; })) << round;
+    unsigned others = 503;
+    ASSERT_TRUE(eventually([&] { return (others = move(1 - owner, device).status) != 503; })) << round;
+    ASSERT_EQ(others, 400U) << round;
   }
+}
+
+/// A receiver that has connections keeps asking the others, one question at a time.
+TEST_F(LiveNmosNeighbours, AnAnswerFromBeforeAChangeDoesNotUndoIt) {
+  SlowNeighbour neighbour(apis_[1]);
+  start(0);
+  ASSERT_TRUE(eventually([&] { return move(0, in_firsts_range_).status == 200; }));
+  const Address device = patch_.port();
+  neighbour.hold_next();
+  ASSERT_TRUE(eventually([&] { return neighbour.has_held(); }));
+  ASSERT_TRUE(eventually([&] { return move(0, device).status == 200; }));
+  neighbour.say_that_it_sent_to(device);
+  ASSERT_TRUE(eventually([&] { return neighbour.questions_since() > 0; }));
+  EXPECT_TRUE(eventually([&] { return sends_to(0, device) == true; }));
 }
 
 TEST_F(LiveNmosNeighbours, BesideADeadOneAReceiverTakesOnlyWhatIsInItsRanges) {

@@ -162,6 +162,13 @@ TEST(SoundRate, ALongQueueAtThePaceOfALowerRateCostsAFreeSoundNoFrame) {
   EXPECT_THAT(outcome.rate_alarms, IsEmpty());
 }
 
+/// The delay has no room, and the sound ends during a doubt.
+TEST(SoundRate, KnownBugALongQueueAtThePaceOfALowerRateCostsAFreeSoundNoFrame) {
+  const Outcome outcome = play(Timing::kArrival, 1, [](double ms) { return 2 * like_a_lower_rate(ms / 2); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.missing, 0), "missing");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.rate_alarms, IsEmpty()), "rate_alarms");
+}
+
 TEST(SoundRate, AQueueAtThatPaceWhichGrowsPastSixtyMillisecondsCostsNoFrame) {
   for (const Timing timing : {Timing::kSt2110, Timing::kArrival}) {
     const Outcome outcome =

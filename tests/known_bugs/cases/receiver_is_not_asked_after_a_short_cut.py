@@ -26,7 +26,8 @@ with Nodes(whole_text([venue_keys([camera_keys()])], [hub], [output_keys(rtp=rtp
     second.must("p/out0", to_port(ADDRESSES[0]))
     rules("add " + CUT)
     if not CONTROL:
-        first.patch("p/out0", to_port(ADDRESSES[1]))
+        during = first.patch("p/out0", to_port(ADDRESSES[1]))
+        expect("503 during the fault, since the second is silent", during, during[0] == 503 and NAMES[1] in str(during[1]))
     time.sleep(0.5)
     rules("del " + CUT)
     time.sleep(2)
