@@ -14,7 +14,7 @@ Held packets come all at once, so a hole among them would have been waited for w
 **The alarm.** To raise `rtp_rate` only on the slow verdict would leave a true change silent for 3 s with no word. A fixed half second was tried, and failed `FreeSound.AChangeOfRateIsSilencedAtOnce*`, which wants the alarm in 400 ms.
 It is now raised when the doubt has lasted as long as the delay's room, which is when it has cost sound.
 
-**Wrong guess.** Nine frames still seemed lost under the long queue. The test had stopped its sound in the middle of a doubt, and they were still held.
+**Wrong guess.** Nine frames still seemed lost under the long queue. The test had stopped its sound in the middle of a doubt, and they were still held. That shape stays as `SoundRate.KnownBugALongQueue*`.
 
 **Tests.** `SoundRate.ALongQueue*`, `SoundRate.ABacklog*`, `SoundRate.APacketThatIsLost*`, and that case, which now has 0 ms of silence.
 
