@@ -145,7 +145,7 @@ No start needed an order. All 23 with a router dead were live within 3.8 s.
 | The same, where one of the two returns on its own disk, or both do | In doubt until then, and whole afterwards |
 | A power cut as an order makes its version | The same command finished it |
 
-**Undoing a claim** ([step 11](../docs/schedule-safety.md)) was read against `founders.cpp`, and no fork or lost take was found beyond those that the page lists. These were tried, on paper:
+**Undoing a claim** ([step 11](../docs/internals/schedule-safety.md)) was read against `founders.cpp`, and no fork or lost take was found beyond those that the page lists. These were tried, on paper:
 
 | history | what stops it |
 | --- | --- |

@@ -19,7 +19,7 @@ With both, ten runs of ten passed. Jitter at the hub, on two paths, of 60 ms, an
 skipped a frame before any jitter, on a machine that stalled.
 
 **Tests.** `Gathering.AsksOnceAPeriod*`, and `Routers.KeepUpWithColdCutsInABurstOfJitter`. The simulator shows the cause as soon as a drill gives it a
-[host with cores](../docs/simulator.md#the-cost-of-work). Without one, work takes no time.
+[host with cores](../docs/internals/simulator.md#the-cost-of-work). Without one, work takes no time.
 
 **Cost.** A cold cut whose frames come slowly can land up to a period later.
 

@@ -7,7 +7,7 @@ With 6 ms of jitter on a receiver's LAN, one router's death cost up to 644 repea
 far one for its parity until it shed frames. That defeated "silence means send".
 
 **Fix.** There is now a rule: a measure may delay a frame within its slack, and only proof that the port is short may drop one
-([congestion.md](../docs/congestion.md#when-a-receiver-or-a-router-is-overloaded)). The meter also learnt two facts about queues. They keep their order, so
+([congestion.md](../docs/internals/congestion.md#when-a-receiver-or-a-router-is-overloaded)). The meter also learnt two facts about queues. They keep their order, so
 waits of up to the measured overtaking are ignored. And none stands while any packet finds no other ahead of it.
 
 That took away the rule for far replicas, the standby's half share, `Allowance::is_spare`, and three named constants. It added none.

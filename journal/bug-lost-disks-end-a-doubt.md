@@ -23,4 +23,4 @@ had heard of a first row that nobody held, which is a doubt by itself.
 
 **Cost.** After two lost disks, an export of everything needs `partial=1` until that time expires. So it does after an era that never ran, which looks like one whose routers are lost.
 
-**Left.** A disk image that is put back in place shows no sign of it, here as [in the schedule](../docs/schedule.md#cold-starts). A second order under a catalogue that was then lost with its routers leaves no gap in the numbers, so only a desk can tell of it.
+**Left.** A disk image that is put back in place shows no sign of it, here as [in the schedule](../docs/internals/schedule.md#cold-starts). A second order under a catalogue that was then lost with its routers leaves no gap in the numbers, so only a desk can tell of it.

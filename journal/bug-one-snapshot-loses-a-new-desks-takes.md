@@ -6,7 +6,7 @@
 
 **Cause.** Routers asked the desks of the version that they ran, and took that list for whole. Whether they fetched the later version first was a race. If only gateways and receivers had it, they never did.
 
-**Fix.** The desks' word is not whole while a desk holds a later version, or all the production's receivers, or all its gateways in reach. This is step 17 of [the argument](../docs/schedule-safety.md).
+**Fix.** The desks' word is not whole while a desk holds a later version, or all the production's receivers, or all its gateways in reach. This is step 17 of [the argument](../docs/internals/schedule-safety.md).
 A desk that a version adds is waited for from then, and not from the router's start. That also mends a start of three routers on such disks.
 
 **Tests.** `DisksFromBeforeADesk.*`, which all failed before, and two mutants. They replace the case on real processes, which was a race: it came out right four times in four even before the fix.

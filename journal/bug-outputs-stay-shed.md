@@ -9,7 +9,7 @@ And an idle gateway kept two cameras of 50 Mbit/s off air for minutes, behind on
 The simulator hid that, because its slow threads used their cores. The node also guessed its room by scaling up the cost of what it still sent, however little that was.
 
 **Fix.** A worker is measured by the length of its turns, waits included. A limit on air lapses after 1 s unless the worker is seen to be full, and only a
-try that fails lengthens that, to 8 s at most. A node that is not full takes all back when it loses its twin or another replica. [overload.md](../docs/overload.md#coming-back) has the rules.
+try that fails lengthens that, to 8 s at most. A node that is not full takes all back when it loses its twin or another replica. [overload.md](../docs/internals/overload.md#coming-back) has the rules.
 A worker whose processor time alone leaves no room makes no try for two minutes.
 The simulator's slow threads now wait, and four of its older tests fail on the old rules.
 

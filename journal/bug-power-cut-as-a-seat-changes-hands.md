@@ -4,7 +4,7 @@
 A power cut then, with one stayer's disk lost, left the production dark, under an alarm that two disks were bad ([find 2](agreed-show-check.md#finds)).
 
 **The wrong guess** was that the newcomer should save its ticket before the claim. That allows two schedules. Say that L leaves for N, and stayer A has saved the claim, but B and L have not.
-A and N then hold two tickets of A's state, and B and L hold two of B's. The pairs share no router, and their disks vouch for each other. [Step 7](../docs/schedule-safety.md) exists to prevent just that.
+A and N then hold two tickets of A's state, and B and L hold two of B's. The pairs share no router, and their disks vouch for each other. [Step 7](../docs/internals/schedule-safety.md) exists to prevent just that.
 
 | option | result, by argument: only the last was built |
 | --- | --- |

@@ -11,7 +11,7 @@
    Then hub c dies, b/r1's disk is put back to that moment, and b/r1 starts and reaches hub a again.
 
 Every node that runs has the same disk and has had the same messages in both. So a rule that starts in the first starts in the second, where it loses an acknowledged take to one rolled-back disk,
-which [step 12](../docs/schedule-safety.md) rules out. Only the length of b/r1's absence could tell them apart. An answer takes a few tens of milliseconds, and a restart takes longer.
+which [step 12](../docs/internals/schedule-safety.md) rules out. Only the length of b/r1's absence could tell them apart. An answer takes a few tens of milliseconds, and a restart takes longer.
 
 A mark of an orderly stop does not help, since a snapshot can have one. With every desk silent the routers do take this risk, because nobody could give an order. Here a/desk can.
 

@@ -88,7 +88,7 @@ user instead, and reports the tolerance with the verdict.
 The judge sees a pair as an ST 2022-7 device would. A frame is there if either twin handed it on. If both did, they must
 have sent the same bytes under the same sequence numbers. So two repeats must be of the same picture, and two frames of
 sound must have the same samples, fades included. No event excuses a difference. Sequence numbers are put to the test in
-the [simulator](../docs/simulator.md) only, since a live drill's outputs send no RTP.
+the [simulator](../docs/internals/simulator.md) only, since a live drill's outputs send no RTP.
 
 A frame that neither twin handed on fails check 1, unless two faults were in force on its way. Then it counts as a repeat,
 and needs an excuse like any other. Each event is one fault, even if it stops a whole hub, but each twin that it names counts apart.

@@ -96,10 +96,10 @@ the venue, which is one way plus the whole delay after the press. It goes straig
 | The delay is short, or the routers are in hubs far apart. | The round trip and the lead would take as long. Three hubs gain once the delay is longer than the lead, the way between the replicas and the way from the venue together, by about 60 ms. |
 | Eight takes of the production are waiting already, or it has had more than 12 takes in the last 375 ms, retries apart. Or one in that time came from a desk that had just had seven takes in 60 ms, for any productions. | It is a burst, whose takes queue anyway. Their backlogs would load paths and routers when those are fullest. |
 | A cancel, or a booking for the next second, [waits for it](../docs/switching.md#order), and the take can land without a backlog. | That command might be made late. |
-| The venue's [paths are full](../docs/congestion.md). | It sends no backlog. The routers stop waiting as soon as it tells them. |
+| The venue's [paths are full](../docs/internals/congestion.md). | It sends no backlog. The routers stop waiting as soon as it tells them. |
 | It carries a [warning](../docs/switching.md#warnings), or is a [fallback](../docs/fallback.md). | No frames are expected, or only one router knows of it. |
 
-Such a take may land [a little later](../docs/schedule.md#promising-a-cold-camera) if its command came late. So may any take, by 80 to 120 ms, while the alarm
+Such a take may land [a little later](../docs/internals/schedule.md#promising-a-cold-camera) if its command came late. So may any take, by 80 to 120 ms, while the alarm
 `cuts_slow` stands ([slack](../docs/slack.md#leases)). With routers in three hubs, a take also goes without a backlog if its camera was on air
 when it was pressed, and is cut away before the take is decided.
 
@@ -111,6 +111,6 @@ when it was pressed, and is cut away before the take is decided.
   it before cutting away.
 - A preview that another sender replaces stays warm for 1.5 s more, unseen, so that operators who share an output
   do not spoil each other's takes.
-- While a venue's [paths are full](../docs/congestion.md), it may hold back cameras that are not on air. They are then cold.
+- While a venue's [paths are full](../docs/internals/congestion.md), it may hold back cameras that are not on air. They are then cold.
 - Cancelling a booking leaves the camera before it on air, and nobody has asked for those frames. So a cancel must
   come at least one way to that camera's venue, the delay and the lead before the booking.

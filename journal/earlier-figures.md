@@ -61,7 +61,7 @@ This build is from before the last work on bursts, sound and overload. These dri
 The first three runs at 80 ms were beside a drill that filled its cores, and all failed by late answers to switches. The likely cause is that it [held up the disk](burst.md#late-answers-a-core-for-the-disk).
 
 ## Beside earlier builds
-`a771d07` is `9055e38` but for one change to [the standby](../docs/media.md#the-standby). It ran in turn with `5b4627a`, and the first two rounds met a very busy host.
+`a771d07` is `9055e38` but for one change to [the standby](../docs/internals/media.md#the-standby). It ran in turn with `5b4627a`, and the first two rounds met a very busy host.
 The tag `first-show` ran in turn with the later series. It sends about nine times the needed bytes in the small drills, and was not clean in any.
 
 | | `first-show` | `5b4627a` | `a771d07` |
@@ -80,7 +80,7 @@ The tag `first-show` ran in turn with the later series. It sends about nine time
 "Lost" means that the run's figure was not kept. Do not count those runs as clean. Frames that a stall of the machine excuses are not counted as repeats.
 
 ## A long burst, between 3.0.0 and 4.0.0
-[`bench/long_burst.py`](../docs/benchmarks.md#a-long-burst), once, on six cores of a busy machine: 241,889 takes in ten minutes, with no lost frame and no wrong answer.
+[`bench/long_burst.py`](../docs/internals/benchmarks.md#a-long-burst), once, on six cores of a busy machine: 241,889 takes in ten minutes, with no lost frame and no wrong answer.
 
 | at 400 takes a second | fullest router's control thread, mean | its worst second | median answer |
 | --- | --- | --- | --- |
@@ -123,8 +123,8 @@ last packet then leaves the receiver **121 ms** after its capture. With a window
 
 ## Repeats against delay
 One camera at 100 Mbit/s, the highest rate tried at which librist kept up, on paths of 50, 60, 70 and 80 ms with 1% loss. The quickest is cut after a second. The
-**even** paths have 5 ms of jitter. The **spiky** ones also have [spikes and outages](../docs/link-emulator.md#spikes-and-outages), some on several paths together.
-Each point is three runs of 30 s on 8-core EPYC virtual machines ([how to repeat it](../docs/benchmarks.md#repeats-against-delay), [every run](routes.csv)).
+**even** paths have 5 ms of jitter. The **spiky** ones also have [spikes and outages](../docs/internals/link-emulator.md#spikes-and-outages), some on several paths together.
+Each point is three runs of 30 s on 8-core EPYC virtual machines ([how to repeat it](../docs/internals/benchmarks.md#repeats-against-delay), [every run](routes.csv)).
 
 ![Frames repeated against delay, for `f1abf17`, 5b4627a and bonded RIST, on even and on spiky paths](routes.svg)
 
@@ -184,7 +184,7 @@ receivers. Proxies that have to be decoded cost more.
 | `sick-twins` | Passes 204 simulated seeds of 204, and three live runs of three. |
 | 13 random families, 150 fresh seeds of each | All but one passed at first. That one was a fault of the simulator's audit, which is mended. |
 | Random shows with sick machines | 13 of 20,400 failed, none with a wrong frame, sound or row. Most of their causes are mended ([what still fails](failing-seeds.md)). |
-| [The match test](../docs/benchmarks.md#the-match-test), at 1 Mbit/s and without sound | At `0dc8740`, **two runs of an hour passed and one failed**, by one skipped frame in 7.2 million ([every run](match-test.md)). |
+| [The match test](../docs/internals/benchmarks.md#the-match-test), at 1 Mbit/s and without sound | At `0dc8740`, **two runs of an hour passed and one failed**, by one skipped frame in 7.2 million ([every run](match-test.md)). |
 
 ## Measured at 1.0.0
 These have not been repeated since. They are from a 32-core EPYC with AVX-512, unless they say otherwise.
@@ -255,7 +255,7 @@ are arithmetic from it. The show itself has run only at a low bitrate, on [184 m
 | into a hub, from venues | 7.3 Gbit/s | 18 Gbit/s | twice that, for bursts of cuts |
 | between hubs, in all | 9.8 Gbit/s | 98 Gbit/s | 0.65 Gbit/s for each output and distant replica |
 
-That is 184 machines. The [standby](../docs/media.md#the-standby) has since cut the usual bytes between hubs, but not what the links must have room for.
+That is 184 machines. The [standby](../docs/internals/media.md#the-standby) has since cut the usual bytes between hubs, but not what the links must have room for.
 
 ## Headline figures of 2.0.0
 Over all series, `quickest-paths` was clean at 85 ms in four runs of six, and the other two were on a host that kept stopping the machine. At 80 ms one run of eight passed.

@@ -79,7 +79,7 @@ strict.
   turns out to be dead once it is on air gives way to the next in the list, or else to an earlier one that is back. One that gave nothing when it was tried, though its venue had a signal,
   waits for 10 s, or until another has given a picture. With none alive, the output repeats and
   `fallback_dead` is raised. It then goes to the first of those that returns.
-- **So is a camera that is [shed](../docs/congestion.md),** since a cut to it would be slow and would add to a full path. It is taken only
+- **So is a camera that is [shed](../docs/internals/congestion.md),** since a cut to it would be slow and would add to a full path. It is taken only
   if nothing else in the list has a picture.
 - **An operator can overrule it.** Taking a dead camera gives a warning, and the output falls back after the usual time.
   Take that camera again, straight from the fallback, and the output stays on it. It is guarded again once that camera has

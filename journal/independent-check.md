@@ -229,4 +229,4 @@ slow answer or restart. If its relay holds a note between twin receivers for ove
 It does not cover ancillary data, sound that runs free or falls back, interlace, drop-frame timecode, what a token may see, a stolen bundle,
 wrong clocks, lopsided paths, slow or full disks, other reloads, impostors, congestion
 or real bitrates. Its power cut kills processes, so writes that were not
-synced survive it. For those, see the tests above, [drills](../docs/drills.md) and [the simulator](../docs/simulator.md).
+synced survive it. For those, see the tests above, [drills](../docs/drills.md) and [the simulator](../docs/internals/simulator.md).

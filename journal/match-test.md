@@ -4,7 +4,7 @@
 
 Before twins and slack, Kestrel's shape on [separate machines](separate-machines.md) passed one run in four, and those runs
 lasted minutes. They were also judged by the nodes' own records, which end at the receiver. A broadcaster counts what comes out of the
-cable, for a whole match. [docs/benchmarks.md](../docs/benchmarks.md#the-match-test) has the method. Its checks were written from the manual alone.
+cable, for a whole match. [docs/benchmarks.md](../docs/internals/benchmarks.md#the-match-test) has the method. Its checks were written from the manual alone.
 
 ## The three runs
 

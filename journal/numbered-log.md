@@ -112,7 +112,7 @@ router costs a second, and no more. A search by `production` or `output` is in d
 | Rows of that time are on no router that answers. | One that has them answers. If all three have lost them, until they expire. |
 | The production has left the show, and fewer than two of its routers have seen it go. | Two run together on their own disks. If the other two are lost or removed, only the time from the last tick that the third saw until then stays in doubt. |
 | It began on new stores, and three of the show's other routers have never run beside its own. They might have held it before. | One of those runs. |
-| An [order](../docs/moves.md#off-a-dead-hub) began it, no router knows of the [era](../docs/catalogue.md#eras) before, and the search reaches back before the order. That era may never have run, as after two orders for the catalogue in a row. | One of that era's routers is in the show file and answers. Or give `since`. |
+| An [order](../docs/moves.md#off-a-dead-hub) began it, no router knows of the [era](../docs/internals/catalogue.md#eras) before, and the search reaches back before the order. That era may never have run, as after two orders for the catalogue in a row. | One of that era's routers is in the show file and answers. Or give `since`. |
 
 Then the status is 503, and the error names the production. With `partial=1`, all the cuts that can be had are given
 instead, and `missing`, or the last row of a CSV, names each production that may lack some. The console and `framelock as-run` ask in that way,

@@ -94,7 +94,7 @@ Seeds 2,000,001 to 2,002,000 of `overload` now all pass. Live, on eight quiet co
 Three runs through a real token bucket, three quarters full and with four stops, had none. The new layouts were run only in the simulator.
 
 ## What is left
-[congestion.md](../docs/congestion.md#when-a-receiver-or-a-router-is-overloaded) lists the cases that still cost 15% or more. With no slack, a single output costs 15 to 21%, and 60 frames
+[congestion.md](../docs/internals/congestion.md#when-a-receiver-or-a-router-is-overloaded) lists the cases that still cost 15% or more. With no slack, a single output costs 15 to 21%, and 60 frames
 a second 11 to 16%. A 5 ms queue into all three routers costs 7 to 18%, and 42% at 25 frames a second: gateways took its loss for their paths', and added parity.
 [queues-that-stand](queues-that-stand.md) mends that, and the routers' slow workers.
 

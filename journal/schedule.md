@@ -107,7 +107,7 @@ ever since the routers started, counts as usual, unless it would need a lead of 
 ### Promising a cold camera
 
 A **cold** camera is one that no router has asked its venue for. A take of it must be given a frame that will arrive.
-Routers usually keep the take out of their slots until they have its [backlog](../docs/media.md#backlogs) in hand, and name the first frame of
+Routers usually keep the take out of their slots until they have its [backlog](../docs/internals/media.md#backlogs) in hand, and name the first frame of
 that. When they cannot, the slot's owner names the later of two frames.
 
 - **Expected.** The first that is captured after the replicas' requests reach the venue, if the desk's command came to all

@@ -4,7 +4,7 @@
 gossiped beside the schedule, and every way in needed all three to hold the same one. [two-disks-cannot-start](two-disks-cannot-start.md) proves that no rule starts on two and survives *every* rollback.
 That still holds. What changed is the promise: such a loss now takes three faults, and is reported afterwards.
 
-**Chosen.** The state has three seats, and a restart, a new disk, a spare and a move are all one entry, a claim. [schedule-safety.md](../docs/schedule-safety.md) has the argument.
+**Chosen.** The state has three seats, and a restart, a new disk, a spare and a move are all one entry, a claim. [schedule-safety.md](../docs/internals/schedule-safety.md) has the argument.
 The rules were first searched in two Python models, without slots or clocks. This page lists where the code differs from those, and why.
 
 ## A stall must not need a disk

@@ -98,7 +98,7 @@ way or both, steadily or in fits, or a router is paused or isolated again and ag
 | `leases` | Warm takes in one hub, while its routers and receivers stop, restart and lose the time. | As in a storm. |
 | `dead-sources` | Cameras and venues die under outputs with [fallbacks](../docs/fallback.md), and now and then a router too. Half the productions of the other kinds have fallbacks as well. | Only the dead sources cost pictures. |
 | `cascades` | One or two productions [take another's output](../docs/cascade.md), in one hub or across hubs, and some shows have a venue in a hub. Even seeds have the faults of `single`, and odd ones a storm. | As for those. |
-| `slices` | Large frames come over a period, with a delay so short that they leave in [slices](../docs/media.md#slices). Even seeds have the faults of `single`, and odd ones a storm. | As for those. |
+| `slices` | Large frames come over a period, with a delay so short that they leave in [slices](../docs/internals/media.md#slices). Even seeds have the faults of `single`, and odd ones a storm. | As for those. |
 
 The last three kinds draw small shows, all with sound. A **sick** machine is a gateway, router, receiver or desk whose
 own network, LAN included, loses, delays, reorders, duplicates or corrupts packets, or is too slow, or is cut. That hits

@@ -5,7 +5,7 @@ Both replicas fetched and sent every frame, and the receiver threw one copy away
 48 GB between its hubs in 40 s, nearly all of it a far replica's copy of frames that the near one had already delivered.
 
 ## The design
-The receiver gives the standby a receipt for each whole frame. With none, the standby sends ([media.md](../docs/media.md#the-standby)).
+The receiver gives the standby a receipt for each whole frame. With none, the standby sends ([media.md](../docs/internals/media.md#the-standby)).
 Nothing detects a failure, so no detector can be wrong: a lost, late or withheld receipt costs only bytes.
 
 - A receipt for a leased copy names its sources. Without that, a standby takes a withdrawn picture for the new one, and a router that stops

@@ -76,7 +76,7 @@ Proof comes in three forms, each about one frame:
 | a still, data that a twin gateway has marked as partial, or the first frame of sound after a cut if it lacks the sound to fade from. The other replica may make those differently | both replicas' word, the other's note, or a fence. Of two versions, both twins choose the same |
 | a marked repeat | to know that the other has neither this picture nor a newer last one: by its note, both replicas' word, or a fence |
 | silence in place of sound, or empty data | to know in one of those ways that the other lacks it too |
-| a frame whose [settings](../docs/catalogue.md#adopting) it has yet to get, by those that it has | a note that the other will use the same, or a fence |
+| a frame whose [settings](../docs/internals/catalogue.md#adopting) it has yet to get, by those that it has | a note that the other will use the same, or a fence |
 | its [slate](../docs/fallback.md#before-the-first-picture) | a note that the other has the same slate, or a fence |
 
 A twin that missed the frame before, as after a restart, also does not know the sequence number, or whether sound fades

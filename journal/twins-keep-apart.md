@@ -54,7 +54,7 @@ A path or router that fails within that time can cost a few frames.
 
 ### At a short delay
 
-When frames must leave in [slices](../docs/media.md#slices), twins **keep apart**. The paths are ranked by their usual delays in the show file.
+When frames must leave in [slices](../docs/internals/media.md#slices), twins **keep apart**. The paths are ranked by their usual delays in the show file.
 The first gateway takes the quickest, the third and so on, and its twin takes the others. Each sends every slice once, so a dead path
 leaves one twin's whole frame. Plan for about 3.3 times the cameras' rate.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The match test: Kestrel's shape with twins, on separate machines, under a fault every 30 s.
 
-docs/benchmarks.md has the method.
+docs/internals/benchmarks.md has the method.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The match test with all its machines on this host, each in a network namespace. It needs root.
 
-docs/benchmarks.md has the method.
+docs/internals/benchmarks.md has the method.
 """
 
 import argparse

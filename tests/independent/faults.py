@@ -228,7 +228,7 @@ class Gremlin:
         self._kill([self._draw.choice(ALL_ROUTERS)], disk)
 
     def rolling_restart(self) -> None:
-        """Each goes as soon as the last one votes, which is all that docs/schedule.md asks."""
+        """Each goes as soon as the last one votes, which is all that docs/internals/schedule.md asks."""
         for index, router in enumerate(self._draw.sample(ALL_ROUTERS, len(ALL_ROUTERS))):
             self._kill([router], for_s=0, prelude=index == 0)
 

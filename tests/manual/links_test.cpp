@@ -64,7 +64,7 @@ std::vector<fs::path> pages_in(const fs::path& folder) {
 }
 
 void expect_no_dead_link(const fs::path& top) {
-  for (const fs::path& folder : {top, top / "docs", top / "journal"}) {
+  for (const fs::path& folder : {top, top / "docs", top / "docs/internals", top / "journal"}) {
     for (const auto& page : pages_in(folder)) {
       for (const auto& link : parse_page(read_text_file(page)).links) {
         EXPECT_TRUE(leads_somewhere(page, link)) << page << " links to " << link;
@@ -104,8 +104,10 @@ TEST(Manual, NoLinkIsDeadOnceItIsInstalled) {
 TEST(Manual, TheReadmeListsEveryPage) {
   const std::string readme = read_text_file(SOURCE_DIR "/README.md");
   const auto listed = parse_page(readme.substr(readme.find("\n## Manual\n"))).links;
-  for (const auto& page : pages_in(SOURCE_DIR "/docs")) {
-    EXPECT_THAT(listed, testing::Contains("docs/" + page.filename().string()));
+  for (const std::string folder : {"docs/", "docs/internals/"}) {
+    for (const auto& page : pages_in(SOURCE_DIR "/" + folder)) {
+      EXPECT_THAT(listed, testing::Contains(folder + page.filename().string()));
+    }
   }
 }
 

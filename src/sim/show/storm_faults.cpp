@@ -126,7 +126,7 @@ void StormFaults::begin_long_death() {
 }
 
 void StormFaults::break_something() {
-  // With two more faults, no rule can tell that from a power cut (docs/schedule.md).
+  // With two more faults, no rule can tell that from a power cut (docs/internals/schedule.md).
   if (is_disk_rolled_back_) return;
   const Duration lasts =
       stage_.chance.happens(0.4) ? stage_.between(4s, kLongestFault) : stage_.between(100ms, 2s);

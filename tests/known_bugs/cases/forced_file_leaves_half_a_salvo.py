@@ -1,6 +1,6 @@
 """A salvo is booked on two outputs, and `apply --force` removes the camera of one. The other half airs alone.
 
-docs/promises.md says that a salvo happens whole, and docs/catalogue.md that such a booking is dropped. --control removes
+docs/promises.md says that a salvo happens whole, and docs/internals/catalogue.md that such a booking is dropped. --control removes
 a camera that is not booked."""
 import time
 

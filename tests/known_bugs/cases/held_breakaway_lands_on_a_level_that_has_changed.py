@@ -1,7 +1,7 @@
 """A dated breakaway that was pressed before a file swapped two sound levels is obeyed on the other level.
 
 It is meant for level 1, the commentary, and is held up within its patience. Meanwhile a file puts the mix first. Right: it is
-refused, since "it names a sound level that has since changed" (docs/catalogue.md), or else it cuts the commentary. The mix
+refused, since "it names a sound level that has since changed" (docs/internals/catalogue.md), or else it cuts the commentary. The mix
 must stay. With --control the file only adds a camera.
 """
 import time
