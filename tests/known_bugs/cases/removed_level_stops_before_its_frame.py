@@ -6,7 +6,7 @@ With --control the level stays, and the file changes its `initial`.
 import re
 import time
 
-from essence_rig import CONTROL, INPUTS, JPEG, MONO, Monitors, Show, Source, Sources, conclude, give_up, plain_show, venue
+from essence_rig import CONTROL, INPUTS, JPEG, MONO, Monitors, Show, Source, Sources, conclude, give_up, plain_show, venue, wait_for
 
 camera, monitors = Source("cam", "picture", 1, INPUTS, ["v"]), Monitors()
 sounds = [Source(name, "sound", tag, INPUTS + tag, ["v"]) for tag, name in ((2, "mix"), (3, "voice"))]
@@ -34,6 +34,7 @@ with Sources([camera, *sounds]), monitors, Show(OLD) as show:
     if len(aired) < 50:
         give_up("the level did not air")
     early = int(printed[1]) - 1 - max(aired)
+    wait_for(lambda: any(row.get("notice") == "show_file" for row in show.log_rows("p/out")), 20)
     unsure_from = [row["unsure_from"] for row in show.log_rows("p/out") if row.get("notice") == "show_file" and "unsure_from" in row]
     is_told = "sound2 stops at once" in said and len(unsure_from) == 1 and max(aired) - 150 < unsure_from[0] <= max(aired) + 1
     conclude(early <= 2 or is_told, f"the mix stopped {early} frames before the printed frame, and the log is unsure from {unsure_from}")
