@@ -177,6 +177,8 @@ describe("the console says only what is true", () => {
   });
 
   test("the wall is live, with the operator's true rights, after the chosen production has left", async () => {
+    // Its camera is dark, and its own fallback waits for ten seconds in which no router has stood still.
+    await cut({ changes: { "news/playout": ["still/bars"] } });
     await tab.page.selectOption("#production", "extra");
     reloadShow((text) => text.slice(0, text.lastIndexOf("[[production]]")));
     await tab.says("#state", "choose a production");

@@ -149,25 +149,32 @@ describe("the console", () => {
     assert.equal(cuts.filter((/** @type {any} */ cut) => cut.operator === "cleo").length, 1);
   });
 
-  test("a take that aired is not called refused when its retry is turned away", async () => {
-    let isLost = false;
-    const page = await openConsole(await show.admit("dora", "-p", "world"), (page) =>
-      page.routeWebSocket(/events/, (socket) => {
+  test("a take that aired is not called refused when its retry is turned away", async (t) => {
+    let [isSent, isLost] = [false, false];
+    const page = await openConsole(await show.admit("dora", "-p", "world"), async (page) => {
+      t.after(() => page.close());
+      // News of the cut takes the word "unknown" back, so the page gets none, by the log or by events.
+      await page.route(/as-run\?/, (route) => route.abort());
+      await page.routeWebSocket(/events/, (socket) => {
         const desk = socket.connectToServer();
-        socket.onMessage((message) =>
-          desk.send(isLost ? String(message).replace("near/a", "gone") : message),
-        );
+        socket.onMessage((message) => {
+          isSent ||= JSON.parse(String(message)).type === "take";
+          desk.send(isLost ? String(message).replace("near/a", "gone") : message);
+        });
         desk.onMessage((message) => {
-          if (JSON.parse(String(message)).type !== "answer") return socket.send(message);
+          const { type } = JSON.parse(String(message));
+          if (type === "outputs" && isSent) return;
+          if (type !== "answer") return socket.send(message);
           isLost = true;
           socket.close();
         });
-      }),
-    );
+      });
+    });
     await tileIs(page, "near/a", "tile:not(.missing)");
     await page.keyboard.press("Shift+Digit1");
     assert.equal(await page.getAttribute("#log [data-result]", "data-result"), "unknown");
-    await page.close();
+    assert.match(await page.innerText("#log [data-result]"), /gone/);
+    await logs(anna, /near\/a.* by dora/);
   });
 
   test("a camera that was removed while on air and on preview costs no other tile", async () => {
