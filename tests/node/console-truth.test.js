@@ -177,7 +177,7 @@ describe("the console says only what is true", () => {
   });
 
   test("the wall is live, with the operator's true rights, after the chosen production has left", async () => {
-    // Its camera is dark, and its own fallback waits for ten seconds in which no router has stood still.
+    // Its camera is dark. Its own fallback takes ten seconds, which start again at each frame decided late.
     await cut({ changes: { "news/playout": ["still/bars"] } });
     await tab.page.selectOption("#production", "extra");
     reloadShow((text) => text.slice(0, text.lastIndexOf("[[production]]")));
