@@ -46,6 +46,17 @@ export async function eventually(probe) {
   assert.fail(`it never came true: ${probe}`);
 }
 
+/** Whether any thread of that process has neither stopped nor ended. @param {number} pid */
+function hasRunningThread(pid) {
+  return fs.readdirSync(`/proc/${pid}/task`).some((thread) => {
+    try {
+      return !/^State:\s+[TtZX]/m.test(fs.readFileSync(`/proc/${pid}/task/${thread}/status`, "utf8"));
+    } catch {
+      return false; // It has just ended.
+    }
+  });
+}
+
 export class Show {
   ip = `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}`;
   folder = fs.mkdtempSync(path.join(os.tmpdir(), "framelock-"));
@@ -115,9 +126,18 @@ export class Show {
     fs.closeSync(log);
   }
 
-  /** @param {string} name @param {NodeJS.Signals} signal */
+  /**
+   * SIGSTOP is waited for. It reaches one thread first, and the others work on until that one gets a core.
+   * @param {string} name
+   * @param {NodeJS.Signals} signal
+   */
   signal(name, signal) {
-    this.processes.get(name)?.kill(signal);
+    const child = this.processes.get(name);
+    if (!child?.kill(signal) || signal !== "SIGSTOP") return;
+    for (const deadline = Date.now() + LONGEST_WAIT_MS; hasRunningThread(Number(child.pid));) {
+      assert.ok(Date.now() < deadline, `${name} did not stop`);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+    }
   }
 
   /** A node that crashed, or that a sanitizer found fault with, fails the test here. @param {string} name */
