@@ -1,4 +1,4 @@
-// What becomes of a file that a node has asked the catalogue to put in force (docs/catalogue.md).
+// What becomes of a file that a node has asked the catalogue to put in force (docs/internals/catalogue.md).
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// A first start and an ordered one are one act, which begins a schedule's next era (docs/catalogue.md).
+// A first start and an ordered one both begin a schedule's next era (docs/internals/catalogue.md).
 #pragma once
 
 #include <algorithm>

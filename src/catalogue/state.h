@@ -1,6 +1,6 @@
 // The catalogue's state machine: which version of the show is the newest, and which file it has.
-// It is a part of a schedule's state, which only the catalogue's schedule uses. docs/catalogue.md explains
-// it.
+// It is a part of a schedule's state, which only the catalogue's schedule uses. docs/internals/catalogue.md
+// explains it.
 #pragma once
 
 #include <map>

@@ -1,6 +1,6 @@
 // Decides which flows a machine has room for. When its workers fall behind it gives up whole flows, from the
-// last in rank, and it takes them back as they fit. It has no clock, thread or socket. docs/overload.md has
-// the rules.
+// last in rank, and it takes them back as they fit. It has no clock, thread or socket.
+// docs/internals/overload.md has the rules.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
 // Finds what holds media back on a path that has no queue and passes probes: a policer, or batches that
-// vanish. It tries each remedy in turn, and keeps the one that helps. docs/congestion.md has the rules.
+// vanish. It tries each remedy in turn, and keeps the one that helps (docs/internals/congestion.md).
 #pragma once
 
 #include <optional>

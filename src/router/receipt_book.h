@@ -1,5 +1,5 @@
 // Decides when a replica that stands by fetches and sends a frame. Silence means send, so nothing here has to
-// detect a failure (docs/media.md).
+// detect a failure (docs/internals/media.md).
 #pragma once
 
 #include <atomic>

@@ -1,5 +1,5 @@
-// How a production's schedule follows the versions of the show (docs/catalogue.md). The state machine reads
-// no show file, so a router that has the version tells it what that means, in two entries.
+// How a production's schedule follows the versions of the show (docs/internals/catalogue.md). The state
+// machine reads no show file, so a router that has the version tells it what that means, in two entries.
 #pragma once
 
 #include <string>

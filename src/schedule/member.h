@@ -1,4 +1,4 @@
-// One router's part in one production's schedule. docs/schedule.md explains the protocol.
+// One router's part in one production's schedule. docs/internals/schedule.md explains the protocol.
 #pragma once
 
 #include <deque>

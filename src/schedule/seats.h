@@ -1,5 +1,5 @@
 // Who votes in a production, and from which tick. It is part of the agreed state, so every router knows it
-// alike. docs/schedule-safety.md says why no tick can have two voters in one seat.
+// alike. docs/internals/schedule-safety.md says why no tick can have two voters in one seat.
 #pragma once
 
 #include <array>

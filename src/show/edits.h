@@ -1,5 +1,5 @@
 // Which version last changed each part of the show's file, so that a file which was edited from an earlier
-// one undoes nothing unasked. docs/catalogue.md explains it.
+// one undoes nothing unasked. docs/internals/catalogue.md explains it.
 #pragma once
 
 #include "show/version.h"

@@ -1,5 +1,5 @@
 // The settings that decide the bytes of an output's RTP packets change on a frame, and each frame names the
-// ones that it needs (docs/catalogue.md).
+// ones that it needs (docs/internals/catalogue.md).
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // Decides what a venue gives up when its paths to a hub are full, and when it takes it back.
-// docs/congestion.md works through an example. An idle camera is one that is asked for, but not on air.
+// docs/internals/congestion.md has an example. An idle camera is one that is asked for, but not on air.
 //
 //   state                 event                               next state   and
 //   --------------------  ----------------------------------  -----------  ---------------------------------

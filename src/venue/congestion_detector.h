@@ -1,4 +1,4 @@
-// Tells a full path from what only looks like one. docs/congestion.md explains the signs.
+// Tells a full path from what only looks like one. docs/internals/congestion.md explains the signs.
 #pragma once
 
 #include "media/path_monitor.h"

@@ -1,4 +1,4 @@
-// Sends the start of a frame while its camera is still delivering the rest (docs/media.md, "Slices").
+// Sends the start of a frame while its camera is still delivering the rest (docs/internals/media.md).
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

@@ -1,4 +1,4 @@
-// The link emulator as a layer under a node's sockets. docs/link-emulator.md compares it with the process.
+// The link emulator as a layer under a node's sockets, not as a process (docs/internals/link-emulator.md).
 #pragma once
 
 #include <mutex>

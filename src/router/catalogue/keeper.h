@@ -1,4 +1,4 @@
-// One router's part in the catalogue (docs/catalogue.md).
+// One router's part in the catalogue (docs/internals/catalogue.md).
 #pragma once
 
 #include "node/adoption_poll.h"

@@ -11,7 +11,7 @@ enum class Mishap : std::uint8_t { kCrash, kBlackout, kBadDisk, kBadBlackout, kZ
 
 enum class Hitch : std::uint8_t { kNone, kFirstsLedgersLost, kLedgersLost, kDisksStalled, kLastsDiskStalled };
 
-/// Does to a cluster all that docs/schedule.md says it survives. Its one restraint is one bad disk at a time.
+/// Does to a cluster all that docs/internals/schedule.md says it survives, with one bad disk at a time.
 class FaultInjector {
  public:
   /// With `restarts_replaced`, a supervisor starts a router again even when it left because it was replaced.
