@@ -55,7 +55,19 @@ The machine is busy, so each thread needs less to do. These are `perf`'s shares 
 No other named function has over 1.1%. Over two fifths of the samples lie outside the first 32 entries, and the cipher must be among those, since its library has no symbols for this processor.
 It is probably the largest item. Debian 12's ipsec-mb has wide AES instructions only for AVX-512, though this processor has them for AVX2.
 
-## Every full-size run
+## Against 5.0.0, in turn
+6.0.0 is 9f881e6f here. In the other sections it is that build as it stood a little earlier. The machine's cores waited for their host for about 1 s in each round, and for 8 s in 5.0.0's third.
+
+| drill | build | gateways' cores | routers' | all nodes' | result |
+| --- | --- | --- | --- | --- | --- |
+| `every-camera` at 200 Mbit/s, 22 s | 5.0.0 | 10.1, 11.1, 12.0 | 9.1, 10.0, 10.8 | 20.4, 22.4, 24.2 | all lost carried frames, and two had slow cuts. The first sent a tenth less |
+| | 6.0.0 | 12.1, 11.9, 12.1 | 9.0, 8.9, 9.1 | 22.2, 21.9, 22.3 | **all passed** |
+| `kestrel` | 5.0.0 | 2.5, 2.6, 2.8 | 4.6, 4.8, 5.2 | 9.1, 9.4, 10.1 | all passed |
+| | 6.0.0 | 2.3, 2.4, 2.3 | 4.4, 4.6, 4.4 | 8.4, 8.9, 8.4 | all passed |
+
+So Kestrel takes 0.90 of the cores, where the aim was 0.75. `every-camera` passes because it starts well. It is no cheaper on this processor: routers gained, and gateways did not.
+
+## Every other full-size run
 "First" is [overload-by-slack](overload-by-slack.md)'s first form, with no change to the data plane. A star marks 22 s in place of 30.
 
 | drill, Mbit/s | build | nodes' cores | result |
