@@ -14,6 +14,9 @@ To answer `unknown` at once was the first plan. It would let one router with a f
 | It hears none of the production's gateways. | A show in one hub would lose its answers with its only venue. |
 | **It hears none of those gateways, and two of the show's routers are silent.** | Chosen. An order needs two routers, and any router or gateway that is heard would pass the news on. |
 
+That was too wide at first. On a rigging day, with the venue not yet up and two spares switched off, every command was `unknown`. An order comes only through a desk that does not see the production run, so a hub's own
+routers now count only while a desk is silent too. Another hub's always count, since it can start a desk that this one has never heard of.
+
 The doubt begins after 10 s, so that a short break costs nothing, and at once for a router that has just started. Otherwise each restart would give a replaced hub 10 s more. `apply --force` and `start` wait those 10 s
 before they order a production off two silent routers. Links to all the show's routers are opened only once the gateways are silent, since they would grow with the square of the routers.
 

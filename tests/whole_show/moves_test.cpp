@@ -567,7 +567,7 @@ TEST_F(MovesBetweenHubs, ByOrdersToAndFroLeaveTheLogInDoubtIfNoDiskRecallsTheSta
 TEST_F(Moves, ByAnOrderLeaveTheLogInDoubtThoughNothingThatRunsHasHeardOfTheOldRouters) {
   const Buffer version = encode(*studio.desk().version());
   stop(studio, everyone());
-  const Names fresh{"a/r1", "a/r4", "a/r5", "a/r6", "a/desk", "b/desk", "v1"};
+  const Names fresh{"a/r1", "a/r4", "a/r5", "a/r6", "a/desk", "b/desk"};
   for (const std::string& node : fresh) {
     Disk::Contents& disk = studio.cluster.disk(id_of(node)).contents = {};
     disk.records.put(std::string(kVersionRecord), version);

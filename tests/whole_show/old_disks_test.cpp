@@ -470,6 +470,15 @@ TEST_F(OldDisks, AHubThatIsCutOffWithAnotherHubsDeskAcknowledgesNothing) {
   EXPECT_EQ(press_in_b(Lock{kOutput}).reason, Reason::kIsolated);
 }
 
+TEST_F(OldDisks, AHubAcknowledgesWithoutItsVenueAndTwoOfItsOwnRoutersWhileItHearsEveryDesk) {
+  stop(studio, {"v1", "a/r3", "a/r4"});
+  studio.world.run_for(2 * Isolation::kGrace);
+  EXPECT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
+  stop(studio, {"b/desk"});
+  studio.world.run_for(2 * Isolation::kGrace);
+  EXPECT_EQ(studio.press(Preview{to(3)}).reason, Reason::kIsolated);
+}
+
 TEST_F(OldDisks, AHubAcknowledgesWithoutItsVenueOrWithoutTheOtherHub) {
   stop(studio, {"v1", "b/r1"});
   studio.world.run_for(2 * Isolation::kGrace);

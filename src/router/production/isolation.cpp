@@ -30,11 +30,18 @@ bool Isolation::hears_a_gateway(MonoTime now, const Production& production) cons
   });
 }
 
+/// Only a desk that does not see the production run gives an order. So while every desk is in reach, this
+/// hub's other routers are only switched off. Another hub may have started a desk of its own.
 int Isolation::count_silent_routers(MonoTime now) const {
-  int silent = 0;
-  for (const auto& [id, other] : node_.show().nodes)
-    silent += other.role == Role::kRouter && id != node_.self().id && !node_.link(now, id).up ? 1 : 0;
-  return silent;
+  const auto is_silent = [&](const NodeConfig& other, Role role) {
+    return other.role == role && other.id != node_.self().id && !node_.link(now, other.id).up;
+  };
+  const bool hears_every_desk = std::ranges::none_of(
+      node_.show().nodes, [&](const auto& each) { return is_silent(each.second, Role::kDesk); });
+  return static_cast<int>(std::ranges::count_if(node_.show().nodes, [&](const auto& each) {
+    return is_silent(each.second, Role::kRouter) &&
+           (each.second.site != node_.self().site || !hears_every_desk);
+  }));
 }
 
 }  // namespace framelock
