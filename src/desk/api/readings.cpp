@@ -13,6 +13,8 @@ bool mean_the_same(const Press& one, const Press& other) {
 
 Press only_asking(Press press) {
   press.only_asks = true;
+  // It is never obeyed, so the routers must not refuse it for its names, which would hide the desk's doubt.
+  press.turnover.reset();
   return press;
 }
 
