@@ -64,8 +64,21 @@ TEST(Destination, NeedsNoRouteOfItsOwnIfItIsNoGroupOrNamesItsNetworkOrThereIsOnl
     setting = output_to("239.30.0.1:5004");
     setting.from = Address::parse_ip("10.2.0.1");
     EXPECT_EQ(origin_of(setting), "10.2.0.1");
-    ip("link delete plant\nlink set wan-end multicast off");
+    ip("link delete plant");
     EXPECT_EQ(origin_of(output_to("239.30.0.1:5004")), "10.1.0.1");
+  });
+}
+
+TEST(Destination, TakesNoContainersBridgeForAnotherNetwork) {
+  in_own_network([] {
+    ip(R"(address flush dev plant
+          link add docker0 up type bridge
+          address add 172.17.0.1/16 dev docker0)");
+    EXPECT_EQ(origin_of(output_to("239.30.0.1:5004")), "10.1.0.1");
+    ip("link set plant master docker0");
+    EXPECT_EQ(origin_of(output_to("239.30.0.1:5004")), "10.1.0.1");
+    ip("address add 10.2.0.1/24 dev plant-end");
+    EXPECT_THAT(origin_of(output_to("239.30.0.1:5004")), waits());
   });
 }
 
