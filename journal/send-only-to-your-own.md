@@ -22,7 +22,8 @@ And a twin is not waited for, so it wakes with an old stream at an address that 
 **The show file's address** stays its receiver's while the stream is off, since the stream can come back there with no request. A loan would have to be saved, told to the twin and called in.
 The fault was only that the refusal said "already sends". It now says "reserved", unless the other receiver has said that it sends there.
 
-**Cost.** Without `ranges`, no new address can be had while another receiver is down.
+**Cost.** Without `ranges`, no new address can be had while another receiver is down, nor one that was given up by switching its stream off.
+To keep that one reserved would stop the usual way to move a device between healthy receivers, which is to switch one sender off and connect another.
 
 ## A twin's connections
 
@@ -38,7 +39,8 @@ A group with no route of its own left by the default one, which is mostly the up
 | --- | --- |
 | Those with an address | A plant that is late has none yet, and that is the very case. |
 | All | Tunnels and `ifb` devices are on many machines that have one network. |
-| **Those that can carry multicast, up or down** | Built. A machine with a spare port needs `interface`, and the alarm says so. |
+| Those that can carry multicast, up or down | Built first. A receiver with one network went dark at its next restart, since it had an idle `docker0`. |
+| **Those, less bridges, tunnels, the ports of the routed interface, and veths with no address** | Built. A machine with a spare physical port needs `interface`, and the alarm says so. |
 
 IPv6 gives every interface `ff00::/8`, so that counts as a default too. A stream that NMOS moves is bound to the source that the control system was told, which would have tied a group to the uplink. It is no longer bound to a source that was itself a guess.
 Tests: `Destination.*` and `NmosSource.*`.
