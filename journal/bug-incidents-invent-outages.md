@@ -13,4 +13,7 @@ The rule on costs is needed as well, since facts from earlier releases are kept 
 
 **Not stretching at all** was the first thought for restarts. It loses a power cut that is over within a second, which does cost several seconds of air.
 
+**A bug of this mend.** A host's stall gave a few repeats two seconds before a hub was stopped. Repeats that are so close are one fact, which then began before the outage, and became an incident of its own with all the frames.
+The estimate had hidden that, by counting them twice. Repeats that nothing else explains now go to an outage that began when their count says that an unbroken run would have, if that is within 5 s of the first. The incident is dated from that first repeat.
+
 **Three tests had no receiver's count** beside two dead routers or a frozen hub, which cannot happen. They now have one, or a dead receiver.

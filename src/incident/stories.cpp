@@ -114,6 +114,33 @@ class Detective {
     // Nodes that ran on have missed the routers, and counted the cost.
     if (effect.is_an_orderly_stop()) return episodes_.at({kNode, effect.things}, effect.under_way());
     if (const Episode* cause = cause_on_its_way(effect)) return cause;
+    const Episode* best = likeliest_cause_of(effect);
+    if (best == nullptr || !is_enough_for(*best, effect)) {
+      if (const Episode* outage = outage_behind_most_of(effect)) return outage;
+    }
+    if (effect.trouble != kCrash || (best != nullptr && best->things == effect.things)) return best;
+    const Episode* blackout = blackout_behind(effect);
+    return blackout != nullptr && (best == nullptr || outlasts_a_blackout(*best)) ? blackout : best;
+  }
+
+  /// Whether it is of a desk or a twin that stayed down after the routers, and so the viewers, were back.
+  bool outlasts_a_blackout(const Episode& outage) const {
+    if (outage.trouble != kNode) return false;
+    std::optional<ShowTime> back;
+    for (const Episode* blackout : blackouts_) {
+      if (is_at_once(blackout->start, outage.start))
+        back = std::max(back.value_or(blackout->end), blackout->end);
+    }
+    if (!back || outage.end <= *back + kAtOnce) return false;
+    const Role role = outage.facts.front()->context.role;
+    return role == Role::kDesk ||
+           (role == Role::kReceiver && !episodes_.stops_a_team(outage, *back + kAtOnce));
+  }
+
+ private:
+  using Likelihood = std::tuple<bool, bool, bool, bool, int>;
+
+  const Episode* likeliest_cause_of(const Episode& effect) const {
     const Episode* best = nullptr;
     Likelihood best_likelihood;
     int place = 0;
@@ -139,27 +166,23 @@ class Detective {
           std::tie(best, best_likelihood) = std::pair(cause, likelihood);
       }
     }
-    if (effect.trouble != kCrash || (best != nullptr && best->things == effect.things)) return best;
-    const Episode* blackout = blackout_behind(effect);
-    return blackout != nullptr && (best == nullptr || outlasts_a_blackout(*best)) ? blackout : best;
+    return best;
   }
 
-  /// Whether it is of a desk or a twin that stayed down after the routers, and so the viewers, were back.
-  bool outlasts_a_blackout(const Episode& outage) const {
-    if (outage.trouble != kNode) return false;
-    std::optional<ShowTime> back;
-    for (const Episode* blackout : blackouts_) {
-      if (is_at_once(blackout->start, outage.start))
-        back = std::max(back.value_or(blackout->end), blackout->end);
-    }
-    if (!back || outage.end <= *back + kAtOnce) return false;
-    const Role role = outage.facts.front()->context.role;
-    return role == Role::kDesk ||
-           (role == Role::kReceiver && !episodes_.stops_a_team(outage, *back + kAtOnce));
+  /// A few repeats just before an outage run into that outage's own, which then seem to begin before it.
+  const Episode* outage_behind_most_of(const Episode& repeats) const {
+    if (repeats.trouble != kRepeats) return nullptr;
+    const Fact& most = *std::ranges::max(repeats.facts, {}, [](const FactPtr& fact) { return fact->frames; });
+    if (most.frames == 0 || most.context.frames_per_second <= 0) return nullptr;
+    Episode run = repeats;
+    run.start = repeats.end - from_seconds(most.frames / most.context.frames_per_second);
+    if (run.start <= repeats.start) return nullptr;
+    const Episode* outage = likeliest_cause_of(run);
+    const bool fits = outage != nullptr && outage->trouble == kNode && outage->start > repeats.start &&
+                      is_at_once(outage->start, repeats.start) && is_at_once(outage->start, run.start) &&
+                      is_enough_for(*outage, run);
+    return fits ? outage : nullptr;
   }
-
- private:
-  using Likelihood = std::tuple<bool, bool, bool, bool, int>;
 
   /// A trouble between two sites has no one suspect. A lost link takes its paths, and a slow path its
   /// routers.

@@ -38,6 +38,17 @@ TEST_F(FalseWitness, NodesThatWakeBlameNobodyForTheirOwnStop) {
   for (const FactPtr& fact : incident.facts) EXPECT_EQ(first_part(fact->subject), "madrid");
 }
 
+TEST_F(FalseWitness, AHiccupJustBeforeAnOutageDoesNotTakeItsCost) {
+  kill({"london/r1", "london/r2", "london/r3"}, 13, 40);
+  repeat("world/out1", "silent", 10, 11);
+  repeat("world/out1", "silent", 13, 40);
+  for (const int second : {30, 100}) {
+    const Incident incident = only(second);
+    EXPECT_EQ(incident.kind, "hub");
+    EXPECT_TRUE(incident.costs.contains("world/out1"));
+  }
+}
+
 TEST_F(FalseWitness, ANodeThatWakesDoesNotProlongWhatEndedMeanwhile) {
   kill({"london/r3"}, 10, 20);
   freeze({"oslo/desk"}, 15, 50);
