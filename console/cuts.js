@@ -295,7 +295,8 @@ const keyOf = (outputId, cut) => `${outputId} ${cut.timecode?.slice(0, 8)} ${com
 /** @param {Cut & Partial<LoggedCut>} cut @param {boolean} isInDoubt */
 function fateOf({ fallback, exact, operator, off_air: isOffAir, unsure, superseded }, isInDoubt) {
   const who = `${exact ? "booked " : ""}by ${operator}`;
-  if (isOffAir) return styled("bad", `${who}, and fell due off air${unsure ? ", as far as the routers can tell" : ""}`);
+  if (isOffAir)
+    return styled("bad", `${who}, and fell due off air${unsure ? ", as far as the routers can tell" : ""}`);
   if (superseded) return styled("bad", `${who}, only at a hub that had been replaced`);
   if (fallback) return styled("warning", "fallback: the source was dead");
   return isInDoubt

@@ -197,6 +197,7 @@ The last column names what a later entry has replaced.
 | [bug-power-cut-as-a-seat-changes-hands](bug-power-cut-as-a-seat-changes-hands.md) | Why a newcomer may not save its ticket before the claim, and what it saves instead. | |
 | [release-checks](release-checks.md) | A fresh Debian, real systemd, a second reading of NMOS and cascades, and where CI's time goes. | |
 | [ci-time](ci-time.md) | One pool for all that has no deadline, and lanes for live tests. | |
+| [quick-check](quick-check.md) | A check before each merge, and what a stalling host does to live tests. | |
 | [link-layer](link-layer.md) | The emulator inside the nodes, and a recorder that reads each picture once. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
 | [tests-that-were-replaced](tests-that-were-replaced.md) | A second reading of each test that changed with the agreed show, which are weaker, and `world-saturday` against its target. | |
