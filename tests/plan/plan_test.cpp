@@ -14,8 +14,8 @@ using testing::IsEmpty;
 
 /// A frame of 750 kB fills 541 packets of 1500 bytes, 50 times a second.
 constexpr double kOneCopyMbps = 541 * 1500 * 8 * 50 / 1e6;
-/// A copy on each of four paths, and one row of 46 packets of parity.
-constexpr double kDuplicatedMbps = kOneCopyMbps * (4 + 46.0 / 541);
+/// A copy on each of four paths, and one row of 42 packets of parity.
+constexpr double kDuplicatedMbps = kOneCopyMbps * (4 + 42.0 / 541);
 
 const Production& world(const ShowPtr& show) { return show->productions.at(id_of("world")); }
 
