@@ -23,6 +23,8 @@ class Spreading : public testing::Test, public Rig {
     spdlog::set_level(spdlog::level::off);
     for (const auto& [id, node] : show->nodes) {
       if (node.role == Role::kRouter) found_eras(disks_.try_emplace(id, world, 1).first->second, *show, id);
+      // Routers that hear no venue, and miss two routers of other hubs, acknowledge nothing.
+      if (node.role == Role::kVenue) start(node.name);
     }
     for (const Id router : routers) start_router(router, kAnna);
     for (const char* name : {"london/desk", "madrid/desk", "oslo/desk"}) start_desk(name, kAnna);
