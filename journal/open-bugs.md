@@ -43,3 +43,13 @@ None of these has been mended, so none is taken to be gone. [A seed plays anothe
 - An era that fails to start, and needs a second order, [should leave the log in doubt](bug-one-order-began-two-eras.md).
 - Two `reload`s that are sent straight to one restarting node may merge, so that one gets no answer.
 - NMOS requests that overlap at two twins may be made in either order.
+
+## Seen while 6.0.0 was checked
+
+None of these is traced, or has a test.
+
+- In one of four runs under load and faults, 4 of 154,681 frames of sound were damaged at a lone receiver. It did not recur, and 5.0.0 was not compared.
+- A simulated drill with two faults lost 4 frames in one seed of five, where 5.0.0 lost none, after paths came to be chosen by media's own times.
+- `Lines.APolicerBelowTheUsualRateGetsFewerBytes` holds on its own seed. 6 of 16 other seeds exceed its limit.
+- `tests/setup/upgrade_from.py` with 5.0.0 as the old program timed out at "each router refuses", on a busy machine. Four upgrades by hand kept everything.
+- The control of `removed_level_stops_before_its_frame` stopped 11 and 17 frames early in 2 of 6 runs on a busy machine.
