@@ -173,10 +173,10 @@ class Detective {
   const Episode* outage_behind_most_of(const Episode& repeats) const {
     if (repeats.trouble != kRepeats) return nullptr;
     const Fact& most = *std::ranges::max(repeats.facts, {}, [](const FactPtr& fact) { return fact->frames; });
-    if (most.frames == 0 || most.context.frames_per_second <= 0) return nullptr;
+    const double seconds = most.frames / most.context.frames_per_second;
+    if (most.frames == 0 || seconds >= to_seconds(repeats.end - repeats.start)) return nullptr;
     Episode run = repeats;
-    run.start = repeats.end - from_seconds(most.frames / most.context.frames_per_second);
-    if (run.start <= repeats.start) return nullptr;
+    run.start = repeats.end - from_seconds(seconds);
     const Episode* outage = likeliest_cause_of(run);
     const bool fits = outage != nullptr && outage->trouble == kNode && outage->start > repeats.start &&
                       is_at_once(outage->start, repeats.start) && is_at_once(outage->start, run.start) &&
