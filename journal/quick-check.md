@@ -6,21 +6,24 @@
 
 ## What was chosen
 
-`.ci/quick` builds the optimised tree, lints with clang-tidy on changed files only, and runs the tests that have no deadline, the cases on real
-processes and the demo drill. It leaves out the sanitizers, fuzzers and mutants, the browser tests and the other drills.
+`.ci/quick` builds the optimised tree, lints with clang-tidy on changed files only, and runs the tests that have no deadline and the demo drill.
+On an idle machine with warm caches the lint took 17 s, the tests 89 s and the drill 15 s. The whole of `.ci/run` took 2,190 s there, with warm caches too.
 
-The 331 cases take about 16 s each and a fifth of a core, so in lanes of two cores they alone would take over five minutes. `tests/run.py --crowded` runs two to a core, unpinned.
+## What failed: the cases, two to a core
 
-| on 5.0.0, while compilers filled the machine | took | result |
-| --- | --- | --- |
-| the tests with no deadline, but the mutants | 159 s | 3,097 passed |
-| the cases, crowded | 171 s | 303 passed, 16 failed, 12 skipped |
+The 334 cases on real processes take about 16 s each and a fifth of a core on average, so in lanes of two cores they alone take over five minutes. They were tried two to a core, unpinned.
 
-So the crowded cases need an idle machine, as the live block does. `.ci/run` does not crowd them.
+| build | machine | took | result |
+| --- | --- | --- | --- |
+| 5.0.0 | full of compilers | 171 s | 303 passed, 16 failed, 12 skipped |
+| 6.0.0 | idle | 162 s | 315 passed, 8 failed, 11 skipped |
 
-## What it would have missed
+**Wrong guess.** That only the compilers were to blame. Those 8 had just passed in lanes. They run ffmpeg or send real pictures, and the average hides that.
+A check that fails on good code is soon ignored, so the cases were left out. Crowding only the light ones is the next thing to try.
 
-The first whole live block after 6.0.0's first merges had two faults of the product. One was in a case, which the quick check runs. The other was in `Desk.Api`, which it does not.
+## What it misses
+
+The first whole live block after 6.0.0's first merges had two faults of the product, one in a case and one in `Desk.Api`. The fuzzers found a third. The quick check runs none of those.
 
 ## A host that stalls
 

@@ -7,7 +7,7 @@ bench/where_time_goes.py build/framelock drills/every-camera.toml
 ```
 
 Every run here is on a quiet 32-core virtual EPYC (Milan), which has no AVX-512. All the nodes ran on it. **It cannot carry the job at full rate**, so the last column is at two thirds.
-No quiet machine with AVX-512 was to be had for this build. Each column is one run, and the others follow below.
+Each column is one run, and the others follow below.
 
 | | 5.0.0, 300 Mbit/s | 6.0.0, 300 | 6.0.0, 200 |
 | --- | --- | --- | --- |
@@ -34,6 +34,11 @@ The kernel's time is sending and receiving. A thread that is asleep waits for it
 It has today's control threads, and no bookkeeping. This EPYC's own limit is higher, and was not measured. A frame's limit is its slowest path and its pace, about 100 ms, and half of the frames are at it.
 
 **The tail.** No worker is last: they are equally busy. The slowest 1% of frames are presumably those after a cut, which cannot leave before the take. The slow cuts at 300 are takes of cameras that were shed.
+
+## One run with AVX-512
+On a 32-core virtual EPYC that has it, `every-camera` at 300 Mbit/s **failed too**, on 23.1 cores: gateways 10.5, routers 11.1 and the receiver 1.5. It sent 1.96 times the cameras' bytes, so little stayed shed.
+Routers shed as it came up, for 10 s, and again at 17 s, with workers 39 to 65 ms behind. It had 3 repeats, stalls touched 46 frames, and cuts took 266 ms at p99.
+Routers' workers were 31 to 35% busy, and waited for 3.5 cores. So here they lag with cores idle. That is not traced, and 5.0.0 was not run beside it.
 
 ## Why it fails with a third of the cores idle
 The idle cores are the effect. Nodes shed until the rest fits, and each try to take more back overloads them again. At rates that fit, the cost grows in a straight line:

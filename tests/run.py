@@ -75,15 +75,13 @@ def tests_of(suite: str, reports: Path) -> Iterator[Test]:
         yield Test(name, entry.get("command", ["false"]), properties, is_live)
 
 
-def put_in_lanes(tests: list[Test], is_crowded: bool) -> None:
+def put_in_lanes(tests: list[Test]) -> None:
     if subprocess.run([*OWN_NETWORK, "true"]).returncode != 0:
         print("No network namespace can be made here, so live tests run one at a time.", flush=True)
         return
     for test in tests:
         test.command = OWN_NETWORK + test.command
         test.properties = {"PROCESSORS": LANE_CORES, **test.properties, "RUN_SERIAL": False, "PROCESSOR_AFFINITY": True}
-        if is_crowded:
-            test.properties |= {"PROCESSORS": 1, "PROCESSOR_AFFINITY": False}
 
 
 def cmake_word(value: Any) -> str:
@@ -160,9 +158,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=cores, help="how many tests of the pool run at once")
     parser.add_argument("--only", default="", metavar="REGEX", help="only the tests whose names have this")
     parser.add_argument("--block", choices=["pool", "live"], help="only that block")
-    lanes = parser.add_mutually_exclusive_group()
-    lanes.add_argument("--alone", action="store_true", help="no lanes: live tests run one at a time, on all cores")
-    lanes.add_argument("--crowded", action="store_true", help="live tests share all cores, two tests to a core")
+    parser.add_argument("--alone", action="store_true", help="no lanes: live tests run one at a time, on all cores")
     parser.add_argument("--out", type=Path, default=TOP / "build/results", help="for JUnit files and the summary")
     options = parser.parse_args()
 
@@ -175,10 +171,10 @@ def main() -> int:
     tests = [test for test in tests if options.block in (None, "live" if test.is_live else "pool")]
     live = [test for test in tests if test.is_live]
     if not options.alone:
-        put_in_lanes(live, options.crowded)
+        put_in_lanes(live)
 
     results = run_block(out / "pool", [test for test in tests if not test.is_live], options.jobs, [])
-    results += run_block(out / "live", live, 2 * cores if options.crowded else cores, [str(TOP / "tests/awake.py")])
+    results += run_block(out / "live", live, cores, [str(TOP / "tests/awake.py")])
     results += [Result(f"the sanitizer's report {report}", "failed", 0, report.read_text(errors="replace"))
                 for report in sorted(reports.iterdir())]
     text = "\n".join(summary(results))
