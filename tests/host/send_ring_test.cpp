@@ -1,9 +1,11 @@
 #include "io/send_ring.h"
 
+#include <net/if.h>
 #include <poll.h>
 
 #include <set>
 
+#include "io/interfaces.h"
 #include "io/udp.h"
 #include "io/zero_copy.h"
 #include "support/own_network.h"
@@ -120,8 +122,12 @@ TEST(ZeroCopy, APacketThatWaitsInTheKernelOutlastsManyLapsOfTheRing) {
     send(2);
     EXPECT_TRUE(zero_copy.holds(0) || zero_copy.holds(1));
 
-    ip(R"(address add fd01::2/128 dev wan-end nodad
-          neighbour replace fd01::2 dev wan lladdr 02:00:00:00:00:02)");
+    ip("address add fd01::2/128 dev wan-end nodad");
+    // The kernel adds its local route a moment later, and would drop the packets until then.
+    for (int look = 0; look < 1000 && routed_interface(to) != if_nametoindex("lo"); ++look)
+      poll(nullptr, 0, 10);
+    ASSERT_EQ(routed_interface(to), if_nametoindex("lo"));
+    ip("neighbour replace fd01::2 dev wan lladdr 02:00:00:00:00:02");
     Buffer heard;
     ReceiveSpace space;
     for (pollfd ready{receiver.fd(), POLLIN};
@@ -133,7 +139,9 @@ TEST(ZeroCopy, APacketThatWaitsInTheKernelOutlastsManyLapsOfTheRing) {
     ASSERT_EQ(heard.size(), 2 * kBatchBytes);
     EXPECT_TRUE(is_all(Bytes(heard).first(kBatchBytes), 1));
     EXPECT_TRUE(is_all(Bytes(heard).last(kBatchBytes), 2));
-    EXPECT_FALSE(zero_copy.holds(0) || zero_copy.holds(1));
+    const auto is_held = [&] { return zero_copy.holds(0) || zero_copy.holds(1); };
+    for (int look = 0; look < 1000 && is_held(); ++look) poll(nullptr, 0, 10);
+    EXPECT_FALSE(is_held());
   });
 }
 
