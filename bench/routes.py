@@ -27,7 +27,7 @@ MOST_TRIES = 5
 CORES_FOR_A_RUN = {"framelock": 2, EARLIER: 2, "rist": 4}
 
 # The earlier commit's nodes, with this commit's judge, and what that needs to start this commit's emulator.
-BORROWED = ("src/impairment", "src/drill/emulator", "bench/one_camera", "bench/rig.h")
+BORROWED = ("src/instruments/impairment", "src/instruments/drill/emulator", "bench/one_camera", "bench/rig.h")
 EARLIER_TARGET = """
 file(GLOB sources one_camera/*.cpp ../src/impairment/*.cpp ../src/drill/emulator/*.cpp ../src/drill/faults/*.cpp)
 add_executable(one_camera ${sources})
@@ -49,7 +49,7 @@ def build_earlier(build: Path) -> Path:
     subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
     for name in subprocess.check_output(["git", "-C", ROOT, "ls-files", *BORROWED], text=True).split():
         if name != "bench/one_camera/framelock.cpp":  # It is written against its own commit's nodes.
-            shutil.copy2(ROOT / name, tree / name)
+            shutil.copy2(ROOT / name, tree / name.replace("instruments/", ""))
     carrier = tree / "bench/one_camera/framelock.cpp"
     carrier.write_text(carrier.read_text().replace("kCameraMbps, course.paths()", "course.mbps, course.paths()"))
     (tree / "bench/CMakeLists.txt").write_text(EARLIER_TARGET % (build.resolve() / "framelock"))

@@ -21,10 +21,10 @@
 #include "io/udp.h"
 #include "node/channel.h"
 #include "rig.h"
-#include "rtp/input.h"
-#include "rtp/level_output.h"
+#include "rtp/in/input.h"
+#include "rtp/out/level_output.h"
 #include "rtp/streams.h"
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 #include "show/show_file.h"
 
 namespace framelock::bench {

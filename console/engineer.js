@@ -9,6 +9,7 @@ import { HAND_OFF_METRICS, showHandOffs } from "./hand-offs.js";
 import { RECORDER_METRICS, showRecorders } from "./recorders.js";
 import { Incidents } from "./incidents.js";
 import { Paths } from "./paths.js";
+import { showRoom } from "./room.js";
 import { fillTable } from "./tables.js";
 import { showSeats, showVersion, VERSION_METRICS } from "./version.js";
 
@@ -76,6 +77,7 @@ export class Engineer {
     if (page.hidden || this.#isAsking || performance.now() - this.#askedAt < POLL_MS) return;
     this.#askedAt = performance.now();
     this.#isAsking = true;
+    this.#listStates();
     this.#listDelays();
     // A failure leaves the page to go grey. Status must not wait for the log, which needs routers.
     this.#listAsRun();
@@ -99,6 +101,7 @@ export class Engineer {
     fillTable("alarms", ["Alarm", "Subject", "Cause", "Raised by"], listAlarms(status));
     showVersion(status);
     showSeats(status);
+    showRoom(status);
     fillTable(
       "clocks",
       ["Node", "Role", "Clock", "Error", "Host clock"],
@@ -110,6 +113,13 @@ export class Engineer {
       [...listLacks(lacks), ...listSlack(status, lacks)],
     );
     fillTable("repeats", ["Output", "Receiver", "Frames", "Cause"], listRepeats(status));
+  }
+
+  #listStates() {
+    const order = ["live", "rigging", "booked", "ended"];
+    const rows = Object.entries(this.#desk.show?.states ?? {});
+    rows.sort(([, one], [, other]) => order.indexOf(one) - order.indexOf(other));
+    fillTable("states", ["Production", "State"], rows);
   }
 
   #listDelays() {

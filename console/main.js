@@ -92,7 +92,9 @@ function run(token) {
     const outputs = isOfAll ? desk.shownOutputs : gallery.switcher.outputs;
     const offAir = desk.connected ? countTroubles(outputs) : "";
     const isAsking = outputs.some(({ air }) => !air);
-    const verdict = isLive ? (offAir ? "" : isAsking ? "Asking the receivers" : "Live") : trouble;
+    const isRigging = !isOfAll && production && desk.show?.states[production.name] === "rigging";
+    const calm = offAir ? "" : isAsking ? "Asking the receivers" : "Live";
+    const verdict = isLive ? (isRigging ? "Rigging: no alarms" : calm) : trouble;
     const hasFallback = outputs.some(({ lost }) => lost.length > 0);
     document.body.dataset.air = offAir ? "off" : isAsking ? "unknown" : hasFallback ? "fallback" : "on";
     setText("state", [verdict, offAir].filter(Boolean).join(" · "));

@@ -14,6 +14,7 @@ export interface Show {
   cameras: { name: string; id: string; venue: string; late_ms?: number }[];
   sounds: { name: string; id: string; venue: string; format: string }[];
   stills: string[];
+  states: Record<string, "booked" | "rigging" | "live" | "ended">;
   productions: Production[];
 }
 
@@ -194,6 +195,24 @@ export interface Status {
     version: number | null;
     clock: { locked: boolean; error_ms: number | null };
     metrics: Metric[];
+  }[];
+  machines: {
+    node: string;
+    zone: string | null;
+    state: "in_service" | "draining" | "drained";
+    waits_for: string[];
+    cores: number | null;
+    busy_cores: number | null;
+    memory_gb: number | null;
+    used_memory_gb: number | null;
+  }[];
+  lines: {
+    site: string;
+    path: number;
+    out_mbps: number;
+    out_capacity_mbps: number | null;
+    in_mbps: number;
+    in_capacity_mbps: number | null;
   }[];
   paths: Path[];
   alarms: { node: string; kind: string; subject: string; text: string }[];

@@ -4,7 +4,14 @@
 import { byId, styled } from "./dom.js";
 import { fillTable } from "./tables.js";
 
-export const VERSION_METRICS = ["peer_show_version", "seat", "seat_wanted", "timekeeper"];
+export const VERSION_METRICS = [
+  "peer_show_version",
+  "release_info",
+  "seat",
+  "seat_wanted",
+  "timekeeper",
+  "outputs_made",
+];
 
 /** From every desk. @param {Status} status @param {string} wanted */
 const metricsOf = ({ nodes }, wanted) =>
@@ -12,7 +19,20 @@ const metricsOf = ({ nodes }, wanted) =>
 
 /** @param {Status} status */
 export function showVersion(status) {
-  fillTable("version", ["Version", "Applied by", "At, UTC", "Nodes"], [describeVersion(status)]);
+  const row = [...describeVersion(status), describeReleases(status)];
+  fillTable("version", ["Version", "Applied by", "At, UTC", "Nodes", "Release"], [row]);
+}
+
+/** Names the nodes only while they differ. @param {Status} status */
+function describeReleases({ nodes }) {
+  /** @type {Record<string, string[]>} */
+  const names = {};
+  for (const { name, metrics } of nodes) {
+    const release = metrics.find((metric) => metric.name === "release_info")?.labels.release;
+    if (release) (names[release] ??= []).push(name);
+  }
+  const lists = Object.entries(names).map(([release, own]) => `${release}: ${own.join(", ")}.`);
+  return lists.length > 1 ? styled("warning", lists.sort().join(" ")) : Object.keys(names).join();
 }
 
 /** @param {Status} status */
@@ -64,10 +84,19 @@ export function showSeats(status) {
 
   /** @param {Record<string, string>[]} all @param {string} name */
   const lists = (all, name) => all.some(({ router }) => router === name);
+  const carriers = status.nodes.flatMap(({ name, metrics }) =>
+    metrics.some((metric) => metric.name === "outputs_made" && metric.value > 0) ? name : [],
+  );
+  /** @param {string} name */
+  const jobOf = (name) => {
+    if (lists(wishes, name)) return "the file wants it in a seat";
+    if (carriers.includes(name)) return "it makes outputs";
+    return lists(timekeepers, name) ? "it is a timekeeper" : "";
+  };
   const seatless = status.nodes
     .flatMap(({ name, role }) => (role === "router" && !lists(seats, name) ? name : []))
     .sort(inOrder)
-    .map((name) => [name, describeSeatless(silent.has(name), lists(wishes, name), lists(timekeepers, name))]);
+    .map((name) => [name, describeSeatless(silent.has(name), jobOf(name))]);
   byId("seatless").hidden = seatless.length === 0;
   fillTable("seatless", ["Holds no seat", "State"], seatless);
 }
@@ -82,9 +111,8 @@ function describeSeats(held, wanted, silent) {
   return styled(lost.length > 1 ? "bad" : "warning", `${move} ${loss}`.trim());
 }
 
-/** @param {boolean} isSilent @param {boolean} isWanted @param {boolean} isTimekeeper */
-function describeSeatless(isSilent, isWanted, isTimekeeper) {
-  const job = isWanted ? "the file wants it in a seat" : isTimekeeper ? "it is a timekeeper" : "";
+/** @param {boolean} isSilent @param {string} job */
+function describeSeatless(isSilent, job) {
   if (isSilent) return job ? styled("warning", `Silent, though ${job}.`) : styled("note", "Silent.");
   return job
     ? styled("warning", `Leave it running: ${job}.`)

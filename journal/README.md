@@ -26,6 +26,7 @@ The last column names what a later entry has replaced.
 | [start-of-a-squeeze](start-of-a-squeeze.md) | Why cuts cost frames when a venue's paths filled: four causes, of which late news was the least. | |
 | [queues-that-stand](queues-that-stand.md) | Quicker news of a queue, copies with hardly any parity, and routers that report crowding. | |
 | [media-ways](media-ways.md) | Planning by the one-way time that media takes, where probes are no guide. | |
+| [ladder](ladder.md) | Giving out short paths by rank, how their room is measured, and what it did not replace. | |
 | [policers](policers.md) | A shaper that turns a policer into a queue, how one is found, and batches that vanish. | |
 | [standstills](standstills.md) | What was on its way while either end stood still is no evidence against the paths. | |
 | [world-saturday](world-saturday.md) | How far the target got, why two stops at once lose frames, and what its slices need. | |
@@ -33,6 +34,9 @@ The last column names what a later entry has replaced.
 | [shedding-by-rank](shedding-by-rank.md) | A machine that is behind gives up whole flows, in one order that all nodes share. | Its waits, by [outputs-stay-shed](bug-outputs-stay-shed.md). |
 | [overload-by-slack](overload-by-slack.md) | Carried cameras that start in turn, a lag that frames can spare, and control threads above workers. | |
 | [large-frames](large-frames.md) | Slices in any hurry, and pushes from every path, above 600 Mbit/s. | |
+| [workers-stay-on-their-cores](workers-stay-on-their-cores.md) | Why the cores were not idle, what real-time threads pay for being moved, and full-size runs. | |
+| [parity-by-fft](parity-by-fft.md) | The same Reed-Solomon parity with a quarter of the products. | |
+| [dealing-frames-evenly](dealing-frames-evenly.md) | Teams of cameras that never meet at a gateway's worker. | |
 | [where-the-time-goes](where-the-time-goes.md) | `every-camera` beside its limit, by phase and by thread, and every full-size run. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
@@ -45,6 +49,9 @@ The last column names what a later entry has replaced.
 | [wrong-answers](wrong-answers.md) | The fate of each known issue that lost data or was wrong, outside the agreed show. | |
 | [one-table](one-table.md) | A packet gets one frame or none, at either twin, and what a gateway cannot know. | |
 | [twins-keep-apart](twins-keep-apart.md) | How twins that measure differently send each slice once. | |
+| [twins-cover](twins-cover.md) | A word over the LAN for each frame, a hurry for a third path, and why two spare rows. | |
+| [second-copies](second-copies.md) | Thin copies again, with a full one on silence, and their price in cores. | |
+| [early-copies](early-copies.md) | From 52 Mbit/s to 7.6 for a far receiver, with no slower cut. | |
 | [twin-receivers](twin-receivers.md) | Who gives two legs their sequence numbers, and when silence is safer than a repeat. | When a twin may repeat, by [twin-receivers-proof](twin-receivers-proof.md). |
 | [catalogue](catalogue.md) | Where the show's file is agreed, how it is signed, and how a production adopts it. | |
 | [settings-by-frame](settings-by-frame.md) | Each frame names the settings by which receivers send it. | |
@@ -72,7 +79,9 @@ The last column names what a later entry has replaced.
 | [cross-check](cross-check.md) | Noticing routers that differ, and what is safe with only two. | |
 | [store](store.md) | Why any damaged disk counts as an empty one. | |
 | [as-run](as-run.md) | A month of cuts in a file for each day, copied between routers, and names that change. | Copying, by [copying-ends-too-soon](bug-copying-ends-too-soon.md). |
+| [seats](seats.md) | Who holds a production is part of its schedule, so two routers can start, and a seat can change hands. | |
 | [moves](moves.md) | Nodes lay the agreed seats over the show, so a production moves on air and a spare takes a dead seat. | |
+| [carriers](carriers.md) | Voters send their cut lists to any routers, and a replica stays until its successor has pictures. | |
 | [numbered-log](numbered-log.md) | The schedule numbers the log's rows, in a volume for each generation, in place of seals, covers and line-ups. | |
 | [true-as-run](true-as-run.md) | Rows for restarts and reloads, cuts that wait beside the schedules, and 1.0.0's rounded rates. | Its parking, by [last-cuts-leave-the-log](bug-last-cuts-leave-the-log.md). |
 | [order-of-commands](order-of-commands.md) | Turns in place of trains, so that any two commands keep their order. | |
@@ -98,6 +107,7 @@ The last column names what a later entry has replaced.
 | [meters-and-pages](meters-and-pages.md) | What meters cost, when an output is silent, and where pages live. | |
 | [incidents](incidents.md) | Why facts are stored and incidents worked out from them, and what the drills taught the rules. | |
 | [teams-apart](teams-apart.md) | Tokens that outlived their production, defaults that read another, and why a dead one still bars a removal. | |
+| [productions-as-objects](productions-as-objects.md) | Teams that sign their own changes, productions that are booked or rigging, and the log of a namesake. | |
 | [console-records](console-records.md) | Deleted pages, a booking that never aired, and six more things that the console lost or misreported. | |
 | [console-trial](console-trial.md) | A match with 33 faults, worked from the manual: what misled, what was mended, and what is left. | |
 | [console-trial-left](console-trial-left.md) | Telling a dead hub from a desk that is cut off, when a path is lossy, and a second trial. | |
@@ -106,6 +116,7 @@ The last column names what a later entry has replaced.
 | [pages-keep-both](pages-keep-both.md) | Why two saves of a page are both kept, and one router judges first. | |
 | [one-way-to-save](one-way-to-save.md) | A failed sync of a folder, and the savers that went. | |
 | [words-that-misled](words-that-misled.md) | The hand-off, `start`, an incident, the list of cuts and the first token. | |
+| [tally-from-a-mixer](tally-from-a-mixer.md) | Why a mixer's tally enters at a desk, and is not saved. | |
 | [tokens](tokens.md) | Withdrawing a token at every desk, with the routers as witnesses. | |
 | [replacing-secrets](replacing-secrets.md) | Three reloads that replace every key, with no restart. | |
 
@@ -114,11 +125,14 @@ The last column names what a later entry has replaced.
 | [clock](clock.md) | Three ways to read a path, what it takes to lock, who follows whom, and chrony beside it. | |
 | [a-restart-recalls-its-time](a-restart-recalls-its-time.md) | How a restart behind a queue ends on the right time, and the two cases that no rule can tell apart. | |
 | [links](links.md) | Freshness with no handshake state, and what idle links cost. | |
+| [upgrade-on-air](upgrade-on-air.md) | Two protocols in one release, and the pretend release that proves it. | |
+| [whole-backup](whole-backup.md) | One backup of every router, taken on air, and a restore that only adds. | |
 | [receiver-keys](receiver-keys.md) | What one stolen receiver could do, and a key for each. | |
 | [a-node-and-its-files](a-node-and-its-files.md) | How a node finds its version and its own settings, and how a show is founded. It replaced [last-good-file](last-good-file.md). | |
 | [show-file-defaults](show-file-defaults.md) | Placement that every node works out alone, and that a change on air does not move. | Workers, by [worker-placement](worker-placement.md). |
 | [safe-changes](safe-changes.md) | One stream to an address, replacing gateways, renames, and test tones that nobody chose. | |
-| [planning](planning.md) | How `check` works out each path's rate and each machine's size, and the short form for like cameras. | |
+| [planning](planning.md) | How `check` works out each path's rate and each machine's size, and the short form for like cameras. | Its cores, by [placing-by-load](placing-by-load.md). |
+| [placing-by-load](placing-by-load.md) | `check`'s cores against measured runs, dealing work by them, draining, and how load grows with machines. | |
 
 | real pictures and sound | | replaced |
 | --- | --- | --- |
@@ -156,6 +170,8 @@ The last column names what a later entry has replaced.
 | [ten-times](ten-times.md) | Fitting 184 nodes on one machine: packets that wake nobody, and one rank of priority. | Its ways to save a wake-up, by [one-way-to-wake](one-way-to-wake.md). |
 | [slow-wake-ups](slow-wake-ups.md) | Who gets the cores when every wake-up costs a millisecond, and a watch that causes stalls. | |
 | [one-way-to-wake](one-way-to-wake.md) | One rule of interrupt moderation in place of three special cases, and what that costs. | |
+| [holders](holders.md) | Which routers of a hub hold a camera's frames, so that the rest cost nothing. A fixed three for each group lost. | |
+| [groups](groups.md) | A venue of several gateways, and a venue's own paths and MTU. | |
 | [pushing](pushing.md) | Holders push to the replica, and a router's worker looks only at news: each gain, the floor, and a container that was miscompiled. | |
 | [fewer-turns](fewer-turns.md) | What fewer and cheaper turns gained, and why a burst's answers come late on a full machine. | |
 | [control-threads](control-threads.md) | Quiet packets, polling only what has news, half the workers, and why control is not at a third. | |
@@ -173,6 +189,7 @@ The last column names what a later entry has replaced.
 | [worker-placement](worker-placement.md) | Frames that go round the workers, outputs that stay, and how many workers a node gets. | |
 | [flat-memory](flat-memory.md) | A log that was held three times, and a pool that counted bytes. | |
 | [interfaces](interfaces.md) | Every feature timed at two sizes, and the answers that grew with the show. | |
+| [release-figures](release-figures.md) | Every run of 6.0.0's release candidate, with the host's waits. | |
 | [earlier-figures](earlier-figures.md) | Runs of builds that have since been timed again. | |
 
 | proof | | replaced |
@@ -201,6 +218,7 @@ The last column names what a later entry has replaced.
 | [link-layer](link-layer.md) | The emulator inside the nodes, and a recorder that reads each picture once. | |
 | [one-witness](one-witness.md) | What a stall of the host may excuse in a live test, and for how long. | |
 | [tests-that-were-replaced](tests-that-were-replaced.md) | A second reading of each test that changed with the agreed show, which are weaker, and `world-saturday` against its target. | |
+| [saturday-on-separate-machines](saturday-on-separate-machines.md) | The target's 138 nodes for an hour, on machines that stall. | |
 | [separate-machines](separate-machines.md) | Real clocks, disks and power losses, on 23 machines and on 184. | |
 | [slewed-clocks](slewed-clocks.md) | Show time runs on the raw crystal, and what that breaks. | |
 | [host-names](host-names.md) | Each node follows DNS by itself, and never away from a peer that answers. | |

@@ -2,6 +2,75 @@
 
 [performance.md](../docs/performance.md) has today's, and says how they are measured. **†** marks a run from a round in which the machine's cores waited for the host for over 50 s in all.
 
+## Kestrel before 6.0.0
+This section and the next are of 9f881e6f, on a 32-core EPYC virtual machine without AVX-512.
+
+`drills/kestrel.toml` has 192 cameras at 300 Mbit/s, 30 outputs and three hubs. A path is cut, and a router dies amid 400 takes in a second.
+
+```sh
+bench/drill_figures.py build/framelock drills/kestrel.toml
+```
+
+It passed **three runs of three**, with no repeat and no stall, on a quiet host.
+
+| press to cut, p99, ms | venues' bytes / needed | GB between hubs | cores of all nodes |
+| --- | --- | --- | --- |
+| 354 | 2.19 | 5.1 | 8.4 |
+| 362 | 2.19 | 4.7 | 8.9 |
+| 361 | 2.19 | 4.7 | 8.4 |
+
+At 3.0.0 the slowest cuts were to cameras that nobody previewed, in the production that spans three hubs.
+
+## Every camera before 6.0.0
+`drills/every-camera.toml` brings all 192 cameras to one hub. **At its 300 Mbit/s it sheds on this machine**, which would need about 32 cores for it. At 200 it passed three runs of three.
+
+```sh
+bench/drill_figures.py build/framelock drills/every-camera.toml --mbps 200 --duration-s 22
+```
+
+| s until every camera was sent | repeats | press to cut, p99, ms | cores of all nodes |
+| --- | --- | --- | --- |
+| 1.5, 1.5, 1.7 | none | 55 in each | 22.2, 21.9, 22.3 |
+
+## At `bdda7323`
+At bdda7323, Kestrel takes 0.93 of the cores that it took just before, and `every-camera` at 200 Mbit/s takes 0.87. Those are three short runs each, in turn. These are single runs:
+
+| drill | cores of all nodes | result |
+| --- | --- | --- |
+| `kestrel` | 8.7 | passed |
+| `long-haul` | 11.7 | passed |
+| `quickest-paths --delay-ms 80` | 2.2 | passed |
+| `every-camera`, at 300 and at 260 Mbit/s | 24.2 and 23.2 | shed, after 15 and 20 s |
+| `768-flows --mbps 175` | 18.4 | shed in its jitter |
+| `uhd` and `busy-hosts`, for 8 s | 24.2 and 23.9 | hundreds of repeats |
+
+The [journal](workers-stay-on-their-cores.md) has more runs, and [where the time goes](where-the-time-goes.md). `ten-times` has yet to pass on one machine, and was not run at 6.0.0.
+
+## Real RTP at 4.0.0
+These figures are of 4.0.0. The first two rows are from 8 cores of a busy Xeon virtual machine with AVX-512, and the others from a quiet 32-core EPYC one.
+[Benchmarks](../docs/internals/benchmarks.md#running-one-program) says how to build the programs.
+
+| show | command | three runs |
+| --- | --- | --- |
+| 24 cameras in and 5 outputs out, at 300 Mbit/s | `rtp_show bench/rtp_show/one-venue.toml` | 1.64, 1.67 and 1.66 cores for all nodes, and no repeat |
+| paths of 50 to 80 ms with 1% loss, the quickest cut, at a delay of 88.7 ms | `rtp_show bench/rtp_show/last-packet.toml --window-ms 0.2` | 107.9 ms from capture to the last packet out, and no repeat. The default window adds 9.8 ms |
+| Kestrel with RTP at both ends | `rtp_show drills/kestrel.toml --duration-s 12` | **It does not fit** beside 13.6 cores of instruments. The nodes got 16.8, 16.4 and 16.9 cores, and 25 to 31% of frames aired |
+| one protected camera of test signal | `one_camera framelock --delay-ms 200`, `one_camera rist` | 0.126, 0.125 and 0.134 cores, which is 1/14 of bonded RIST's |
+
+## In the simulator at 3.0.0
+These figures are of 3.0.0.
+
+```sh
+framelock simulate drills/jittery-lan.toml --runs 200
+framelock simulate storm --seed 9100001 --runs 200
+```
+
+| drill | seeds that passed |
+| --- | --- |
+| `jittery-lan`, `sick-routers` | 200 of 200 each |
+| `loss-in-runs` | 199 of 200. The other had one repeat |
+| each of the 15 [kinds of random drill](../docs/internals/simulator.md#random-drills) | 200 of 200 |
+
 ## Kestrel at 3.0.0
 `bench/drill_figures.py build/framelock drills/kestrel.toml`, on a 32-core EPYC virtual machine without AVX-512. A busy host kept the cores waiting for over 50 s in all.
 

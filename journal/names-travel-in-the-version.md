@@ -41,3 +41,15 @@ A first draft looked only at the next version, whatever that changed, and so ref
 **Left.** A desk that cannot read a name by any file that it has does not know whom to ask. It gives an error, or `unknown` if it has started since the press. That is so for a new name at a desk that lags, too.
 
 **Tests.** `Words.*`, `Turnovers.*`, `LaggingDesk.*`, and the four cases. The mutants are `old-names-are-obeyed` and `a-retry-is-known-only-by-its-meaning`.
+
+## A desk that lags
+
+A desk that lacked the file which brought a name gave 400 to the retry of a take that had aired. To that desk, a name of a later file and a slip of the pen look alike.
+
+| option | against it |
+| --- | --- |
+| Ask the routers first, by the words | Their refusal uses up the number, so a client could no longer mend a slip and send it again. To forget such refusals is a change of the state machine. |
+| Hold every error for a round trip | Every mistake would be slow, and would need the routers to be told at all. |
+| **`unknown`, while the desk has heard of a later version or hears no router** | Built. A slip at such a desk is `unknown` too, with the error's words as its reason. |
+
+A desk learns that it is cut off within 2 s, so the fault is left for that long. The test is the case `retry_at_a_desk_that_lacks_the_name`.

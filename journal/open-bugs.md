@@ -53,3 +53,12 @@ None of these is traced, or has a test.
 - `Lines.APolicerBelowTheUsualRateGetsFewerBytes` holds on its own seed. 6 of 16 other seeds exceed its limit.
 - `tests/setup/upgrade_from.py` with 5.0.0 as the old program timed out at "each router refuses", on a busy machine. Four upgrades by hand kept everything.
 - The control of `removed_level_stops_before_its_frame` stopped 11 and 17 frames early in 2 of 6 runs on a busy machine.
+- Two frames repeated with one router drained and off, and one replica dead, just as a file moved another camera into the group of the one on air. It was seen once in seven runs under load and faults.
+- One of seven runs of `bench/teams.js` lost a frame, on a crowded machine.
+- `LiveDrill.NextRelease` once gave 9 of 850 answers over 200 ms late, at a load of 100.
+
+The record under load and faults was made again at 59dcdad2, with 27 faults and 224,000 frames. No frame or cut was wrong, and no acknowledged take was lost. Its judge flagged three things:
+
+- One take to a camera that nobody had previewed aired 0.365 s after its press, which is over the promise. It is not traced.
+- A page that was saved in a hub that was cut off was not yet seen at a desk of another hub. That is the break itself.
+- Three tries of commands with a name that the show lacked got `unknown`, and not 400. That is [by design](names-travel-in-the-version.md#a-desk-that-lags), at a desk that may lack a file.

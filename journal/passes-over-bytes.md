@@ -18,7 +18,7 @@ Each row adds to those above it. Runs of under 40 s still have the whole burst.
 | the same, with the emulator's media at a higher priority (not kept) | 221, 172, 224 | `uk` |
 | a node's ports are spread over the emulator's shares | 0, 2, 1, 5 | `world`, in London |
 
-The last row also has [fewer bytes](../docs/performance.md#kestrel) from the venues. No run passed: those with no repeat had late answers, or frames skipped in a stall.
+The last row also has [fewer bytes](earlier-figures.md#kestrel-at-200) from the venues. No run passed: those with no repeat had late answers, or frames skipped in a stall.
 
 ### The cipher
 It was a quarter of the nodes' time. ipsec-mb 1.3 uses VAES only with AVX-512, and this processor has the one without the other. In ns for 1,408 bytes:

@@ -30,3 +30,11 @@ The first whole live block after 6.0.0's first merges had two faults of the prod
 That same block ran while the host took 4 to 15% of the machine. A real-time thread on one core saw 8 to 98 stops of over 12 ms in each 10 s, and the first drills met stops of 330 ms.
 25 tests failed then that passed minutes later, when the thread saw none: 11 drills, and 14 others that ask for particular frames. One of them, `LiveNamespaces`, hung until its time limit.
 So read `st` in `top` before you trace a failed live test. No limit was changed for this.
+
+## A stall that the watch dates too late
+
+`LiveDrill.Reshaping` once failed in a whole run, for one frame that its lone receiver skipped. The machine had stalled for 21 ms, and the receiver went on just as that ended.
+The frame was due 0.32 ms before the stall's recorded start. The watch sleeps 1 ms at a time, and dates a stall from when it should have woken, so a stall may have begun up to 1 ms earlier.
+About one such stall in forty will fail a drill so. The judge was not changed, since to excuse that millisecond would ease it.
+
+That run, at 59dcdad2, took 2,617 s with half-warm caches: 555 s for the builds and 897 s for the tests with no deadline. Its other 10,407 tests passed. The drill then passed six runs of six.

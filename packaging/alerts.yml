@@ -13,12 +13,14 @@ groups:
 
       - alert: FramelockViewersSeeRepeats
         expr: sum by (instance, output) (increase(framelock_output_frames_total{kind!="picture"}[3m])) > 0
+          unless on (instance, output) max_over_time(framelock_muted[3m]) == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.output }} has repeated or skipped frames in the last three minutes"
 
       - alert: FramelockOutputStopped
         expr: sum by (instance, output) (irate(framelock_output_frames_total[3m])) == 0
+          unless on (instance, output) framelock_muted == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.output }} hands on no frames at all"
@@ -37,7 +39,7 @@ groups:
           summary: "{{ $labels.kind }}: {{ $labels.subject }}"
 
       - alert: FramelockPathLossy
-        expr: framelock_path_loss_ratio > 0.05
+        expr: framelock_path_loss_ratio > 0.05 unless on (instance, peer) framelock_muted == 1
         for: 1m
         labels: { severity: warning }
         annotations:

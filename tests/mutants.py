@@ -37,15 +37,18 @@ SHOW_SEEDS = range(1, 61)
 LOG_SEEDS = range(1, 81)
 
 
-def edited_files(name: str) -> dict[str, str]:
-    mutant = MUTANTS[name]
-    files = edited_files(mutant["extends"]) if "extends" in mutant else {}
-    for file, old, new in mutant["edits"]:
+def edit(files: dict[str, str], edits: list[list[str]], name: str = "an edit") -> dict[str, str]:
+    for file, old, new in edits:
         text = files.get(file) or (SOURCE / file).read_text()
         if text.count(old) != 1:
             sys.exit(f"{name}: {old!r} occurs {text.count(old)} times in {file}")
         files[file] = text.replace(old, new)
     return files
+
+
+def edited_files(name: str) -> dict[str, str]:
+    mutant = MUTANTS[name]
+    return edit(edited_files(mutant["extends"]) if "extends" in mutant else {}, mutant["edits"], name)
 
 
 def compiler(build: Path, folder: Path) -> tuple[list[str], list[Path]]:
@@ -63,6 +66,18 @@ def shared_libraries(program: Path) -> list[str]:
     """Those that it names itself."""
     headers = subprocess.run(["objdump", "-p", program], capture_output=True, text=True, check=True).stdout
     return [f"-l:{name}" for name in re.findall(r"NEEDED +(lib\S+)", headers)]
+
+
+def link(build: Path, files: dict[str, str], command: list[str], objects: list[Path], original: Path, program: Path,
+         *more: str) -> None:
+    """Makes a program that is the original but for those files, which it writes beside the program."""
+    sources = []
+    for file, text in files.items():
+        sources.append(program.with_name(Path(file).name))
+        sources[-1].write_text(text)
+    libraries = [build / f"lib{name}.a" for name in ("sim", "drill", "impairment", "nodes")]
+    inputs: list[str | Path] = [*sources, *objects, *libraries, *shared_libraries(original), *more]
+    subprocess.run([*command, *inputs, "-o", program], check=True)
 
 
 def search_schedule(program: Path, invariants: str) -> str | None:
@@ -124,15 +139,9 @@ def hunt(name: str, build: Path) -> bool:
         source = mutant.get("file", usual_source)
         objects = [each for each in compiler(build, HERE / suite)[1] if source in each.name]
     with tempfile.TemporaryDirectory() as folder:
-        sources = []
-        for file, text in edited_files(name).items():
-            sources.append(Path(folder, Path(file).name))
-            sources[-1].write_text(text)
         program = Path(folder, "mutant")
-        libraries = [build / f"lib{name}.a" for name in ("sim", "drill", "impairment", "nodes")]
-        inputs: list[str | Path] = [*sources, *objects, *libraries, *shared_libraries(original)]
-        inputs += ["-lgmock_main", "-lgmock", "-lgtest"] if "test" in mutant else []
-        subprocess.run([*command, *inputs, "-o", program], check=True)
+        more = ["-lgmock_main", "-lgmock", "-lgtest"] if "test" in mutant else []
+        link(build, edited_files(name), command, objects, original, program, *more)
         if "test" in mutant:
             failure = search_tests(program, mutant["test"])
         elif is_show:

@@ -11,7 +11,7 @@
 #include "drill/faults/fault_layer.h"
 #include "io/http_client.h"
 #include "rig.h"
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 #include "show/show_file.h"
 
 namespace framelock::bench {

@@ -1,20 +1,20 @@
-"""A region's cameras. Two machines send the same packets, so that a stall of one is not taken for a fault."""
+"""A truck's cameras. Two machines send the same packets, so that a stall of one is not taken for a fault."""
 
 import socket
 
 from picture import packets_of
 from plan import Plan
 from record import Clock, Record
-from shape import CAMERA_PORT, CAMERAS, PERIOD_S, REGIONS, camera_port, capture, frame_at, gateways, parent
+from shape import CAMERA_PORT, CAMERAS, PERIOD_S, TRUCKS, camera_port, capture, frame_at, gateways, parent
 
 STALE_S = 3 * PERIOD_S
 
 
-def run_cameras(plan: Plan, region: str, clock: Clock, record: Record) -> None:
+def run_cameras(plan: Plan, truck: str, clock: Clock, record: Record) -> None:
     way_out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     way_out.bind(("", CAMERA_PORT))
     cameras = [(index, [(plan.addresses[gateway], camera_port(camera)) for gateway in gateways(parent(camera))])
-               for index, camera in enumerate(CAMERAS) if parent(camera) in REGIONS[region]]
+               for index, camera in enumerate(CAMERAS) if parent(camera) in TRUCKS[truck]]
     frame = frame_at(clock.now())
     while True:
         frame += 1

@@ -11,11 +11,11 @@ from pathlib import Path
 from merge import ABSENCES, Sight
 from plan import Plan
 from record import Json, read_record
-from shape import (CAMERAS, DELAY_S, FPS, HUBS, INITIAL, OUTPUTS, PERIOD_S, ROLES, STREAMS, Stream, camera_machines,
-                   capture, frame_at, gateways, monitors, parent, receivers, routers)
+from shape import (CAMERAS, FPS, HUBS, INITIAL, OUTPUTS, PAIRS, PERIOD_S, ROLES, STREAMS, Stream,
+                   camera_machines, capture, frame_at, gateways, monitors, parent, receivers, routers)
 
 Span = tuple[float, float]
-OUTAGES = ("kill", "pause", "isolate")
+OUTAGES = ("kill", "pause", "isolate", "power_cut")
 BOTH_OUT_S = PERIOD_S / 2  # A shorter stop costs no frame, says docs/rtp.md.
 ANSWERED_FRAMES = 10 * FPS
 
@@ -75,7 +75,8 @@ class Run:
         self._events = {name: list(read_record(folder, name, "events")) for name in ROLES}
         self._start_s: float = self._events[next(iter(ROLES))][0]["at"]
         self._takes = [take for hub in HUBS for take in read_record(folder, f"{hub}/desk", "takes")]
-        self._sights = {name: list(read_record(folder, name, "sights")) for hub in HUBS for name in monitors(hub)}
+        self._sights = {name: list(read_record(folder, name, "sights")) for pair in PAIRS for name in monitors(*pair)}
+        self._changes = list(read_record(folder, f"{HUBS[0]}/desk", "changes"))
         self._stalls = {name: joined(spans_of(read_record(folder, name, "stalls"))) for name in ROLES}
         self._lags = {name: list(read_record(folder, name, "lags")) for name in ROLES}
         self._out = {name: joined(self._stalls[name] + spans_of(
@@ -87,7 +88,7 @@ class Run:
         self._planned = range(first, first + int(plan.duration_s * FPS))
         self.frames = range(first, min(self._planned.stop, reached - (0 if self._ended else ANSWERED_FRAMES)))
         every = [stretch for index in range(len(STREAMS)) for stretch in self._judge(index)]
-        self._good = [stretch for stretch in every if stretch.verdict == "good"]
+        self.good = [stretch for stretch in every if stretch.verdict == "good"]
         self.bad = sorted((bad for bad in every if bad.verdict != "good"), key=lambda bad: bad.frames.start)
 
     def _logged(self, machine: str, kind: str) -> list[Json]:
@@ -100,8 +101,13 @@ class Run:
                  for take in sorted((take for take in self._takes if take["result"] == "ack"), key=itemgetter("frame"))
                  if stream.output in take["changes"]}
         seen = [{line["frame"]: Sight(*line["sight"]) for line in self._sights[name] if line.get("stream") == index}
-                for name in monitors(stream.hub)]
+                for name in monitors(stream.hub, stream.pair)]
         return stretches(stream, self.frames, cuts, seen)
+
+    def is_troubled(self, machine: str, window: Span) -> bool:
+        """It was out for a quarter of a period, in all."""
+        return sum(min(until, window[1]) - max(since, window[0])
+                   for since, until in within(self._out[machine], window)) >= PERIOD_S / 4
 
     def _both_out(self, twins: list[str], window: Span) -> bool:
         return any(min(one[1], other[1]) - max(one[0], other[0]) >= BOTH_OUT_S
@@ -109,10 +115,10 @@ class Run:
 
     def is_apart(self, bad: Stretch, frame: int) -> bool:
         """Both twins were out at once, when it was their turn with this frame. That explains no false picture."""
-        playout = bad.stream.playout(frame)
+        playout, delay_s = bad.stream.playout(frame), OUTPUTS[bad.stream.output].delay_s
         return bad.verdict in ("repeat", *ABSENCES) and (
-            self._both_out(receivers(bad.stream.hub), (playout - PERIOD_S, playout + PERIOD_S))
-            or self._both_out(gateways(parent(bad.camera)), (capture(frame), capture(frame) + DELAY_S)))
+            self._both_out(receivers(bad.stream.hub, bad.stream.pair), (playout - PERIOD_S, playout + PERIOD_S))
+            or self._both_out(gateways(parent(bad.camera)), (capture(frame), capture(frame) + delay_s)))
 
     def counts(self) -> tuple[Counter[str], Counter[str]]:
         """Bad frames by verdict: those that count, and those that are counted apart."""
@@ -148,10 +154,12 @@ class Run:
         for what, streams in shown.items():
             yield f"  {what}: {'; '.join(streams[:6])}{'; ...' * (len(streams) > 6)}"
         near = {name for bad in moment for name in (
-            *gateways(parent(bad.camera)), *camera_machines(parent(bad.camera)), *receivers(bad.stream.hub),
-            *monitors(bad.stream.hub), *routers(bad.stream.hub),
-            *(router for hub in HUBS for router in routers(hub) if len(OUTPUTS[bad.stream.output].deliver) > 1))}
-        window = (since - DELAY_S, until + 2 * DELAY_S)
+            *gateways(parent(bad.camera)), *camera_machines(parent(bad.camera)),
+            *receivers(bad.stream.hub, bad.stream.pair), *monitors(bad.stream.hub, bad.stream.pair),
+            *routers(bad.stream.hub),
+            *(router for hub in HUBS for router in routers(hub) if OUTPUTS[bad.stream.output].survives_a_hub))}
+        delay_s = max(OUTPUTS[bad.stream.output].delay_s for bad in moment)
+        window = (since - delay_s, until + 2 * delay_s)
         for name in sorted(near):
             troubles = {f"{name} stalled": self._stalls[name]}
             for lag in (lag for lag in self._lags[name] if window[0] < lag["until"] and lag["since"] < window[1]):
@@ -167,6 +175,8 @@ class Run:
         for name in ROLES:
             for death in self._logged(name, "death"):
                 yield f"{name} exited by itself with status {death['status']}"
+        for change in (change for change in self._changes if change["status"]):
+            yield f"the change at {change['since'] - self._start_s:.0f} s failed: {change['words']}"
         if unknown := sum(take["result"] == "unknown" for take in self._takes):
             yield f"{unknown} takes had no definite answer"
         if sum(take["result"] == "ack" for take in self._takes) <= 0.9 * len(self._takes):
@@ -179,7 +189,10 @@ class Run:
         done = {event["number"] for name in ROLES for event in self._logged(name, "fault")}
         yield f"seed {self._plan.seed}: {len(self.frames) / FPS:.0f} s, {len(self.frames) * len(STREAMS)} frames"
         yield f"faults: {len(done)} {dict(Counter(self._plan.faults[number].kind for number in done))}"
+        yield f"changes: {len(self._changes)}"
         yield f"takes: {dict(Counter(take['result'] for take in self._takes))}"
+        waits = sorted(take["answered_ms"] for take in self._takes if take["exact"] is None)
+        yield f"from press to answer: median {waits[len(waits) // 2]} ms, p99 {waits[len(waits) * 99 // 100]} ms"
         lengths = [end - start for name in ROLES for start, end in self._stalls[name] if start > self._start_s]
         yield (f"stalls: {sum(length > 0.010 for length in lengths)} over 10 ms, "
                f"{sum(length > 0.080 for length in lengths)} over 80 ms, "
@@ -192,8 +205,8 @@ class Run:
         yield "from playout to whole at one monitor: " + ", ".join(
             f"{name} {ranked[bisect_right(totals, share * totals[-1])]} ms"
             for name, share in (("least", 0), ("median", 0.5), ("p99", 0.99), ("p99.99", 0.9999)) if ranked)
-        one_leg = sum(len(good.frames) for good in self._good if all(set(one.legs) != {"good"} for one in good.sights))
-        one_monitor = sum(len(good.frames) for good in self._good if any(one.verdict != "good" for one in good.sights))
+        one_leg = sum(len(good.frames) for good in self.good if all(set(one.legs) != {"good"} for one in good.sights))
+        one_monitor = sum(len(good.frames) for good in self.good if any(one.verdict != "good" for one in good.sights))
         yield f"good frames that a leg lacked: {one_leg}; that one monitor lacked: {one_monitor}"
         yield f"bad frames: {counted.total()} {dict(counted)}"
         yield f"counted apart, with both twins out: {apart.total()} {dict(apart)}"

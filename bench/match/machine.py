@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -11,16 +12,17 @@ from functools import partial
 from pathlib import Path
 
 from cameras import run_cameras
+from engineer import run_engineer
 from monitor import run_monitor
 from network import Network
 from node import Node
 from operators import run_operators
-from plan import NETWORK_FAULTS, Fault, Plan
+from plan import NETWORK_FAULTS, Fault, Plan, stops_of
 from record import Clock, Record, file_of
-from shape import ROLES, parent
-from watch import watch_core, watch_network
+from shape import HUBS, LAYOUT, ROLES, pair_of, parent
+from watch import outrank_the_nodes, watch_core, watch_network
 
-WARM_UP_S = 20  # Nodes start this long before the first frame that is judged.
+WARM_UP_S = 45  # Nodes start this long before the first frame that is judged.
 COOL_DOWN_S = 8
 
 
@@ -68,6 +70,7 @@ class Machine:
         self._plan_folder = plan_folder
         self._plan = Plan.load(plan_folder)
         self._start_s = start_s
+        self._program = program
         self._scratch = scratch
         self._records = records
         is_tool = ROLES[name] in ("cameras", "monitor")
@@ -113,12 +116,28 @@ class Machine:
         if role == "cameras":
             self._tool = parts.enter_context(running(partial(run_cameras, self._plan, site, self._clock, stalls)))
         if role == "monitor":
-            self._tool = parts.enter_context(running(partial(run_monitor, site, self._start_s, self._record("sights"))))
+            self._tool = parts.enter_context(running(
+                partial(run_monitor, pair_of(self._name), self._start_s, self._record("sights"))))
         if role == "desk":
             token = (self._plan_folder / "operators.token").read_text()
             span = (self._start_s, self._start_s + self._plan.duration_s)
             parts.enter_context(running(
                 partial(run_operators, self._plan.seed, site, token, span, self._clock, self._record("takes"))))
+        if self._name == f"{HUBS[0]}/desk":
+            parts.enter_context(running(partial(run_engineer, self._program, self._plan_folder, self._scratch / "office",
+                                                self._start_s, self._clock, self._record("changes"))))
+        if LAYOUT.is_restless and self._node and role != "desk":
+            threading.Thread(target=self._keep_stopping, args=(self._node, stalls), daemon=True).start()
+
+    def _keep_stopping(self, node: Node, stalls: Record) -> None:
+        outrank_the_nodes()
+        for at_s, for_s in stops_of(self._plan, self._name):
+            self._clock.sleep_until(self._start_s + at_s)
+            since = self._clock.now()
+            node.process.send_signal(signal.SIGSTOP)
+            time.sleep(for_s)
+            node.process.send_signal(signal.SIGCONT)
+            stalls.add(since=round(since, 4), until=round(self._clock.now(), 4), planned=1)
 
     def _mind_node_until(self, unix_s: float) -> None:
         """Restarts a node that dies, as its service would. The judge holds that against the run."""
@@ -140,4 +159,5 @@ class Machine:
         elif self._node and fault.kind == "kill":
             self._node.kill(fault.for_s, fault.empty_disk)
         elif self._node:
-            {"slow_disk": self._node.stop_disk, "full_disk": self._node.fill_disk}[fault.kind](fault.for_s)
+            {"slow_disk": self._node.stop_disk, "full_disk": self._node.fill_disk,
+             "power_cut": self._node.cut_power}[fault.kind](fault.for_s)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""The match test: Kestrel's shape with twins, on separate machines, under a fault every 30 s.
+"""The match test: a show with twins, on separate machines, under a fault every 30 s.
 
-docs/internals/benchmarks.md has the method.
+MATCH_LAYOUT is `kestrel`, the default, or `world-saturday`. docs/internals/benchmarks.md has the method.
 """
 
 import argparse
@@ -12,11 +12,12 @@ import sys
 from pathlib import Path
 
 import plants
+from causes import causes
 from judge import Run
 from machine import Machine
-from picture import FORMAT
 from plan import EVERY_S, MACHINE_FAULTS, PATH_FAULTS, Plan, draw_faults
-from shape import ONE_WAY_MS, ROLES, parent, region_of, show_file
+from shape import ONE_WAY_MS, ROLES, parent, region_of
+from show_file import show_file
 
 
 def list_needs(_: argparse.Namespace) -> None:
@@ -30,17 +31,19 @@ def make_plan(options: argparse.Namespace) -> None:
         sys.exit(f"{options.addresses} has no address for {', '.join(sorted(missing))}")
     kinds = [kind for kind in PATH_FAULTS + MACHINE_FAULTS if kind != "clock_step" or options.time_server]
     plan = Plan(options.seed, options.duration_s, addresses, options.time_server,
-                draw_faults(options.seed, options.duration_s, options.every_s, kinds))
+                draw_faults(options.seed, options.duration_s, options.every_s, kinds), options.slack_ms)
     if options.plants:
         plan.duration_s, plan.faults = plants.DURATION_S, [fault for fault, _ in plants.PLANTS]
     options.plan.mkdir(parents=True)
     plan.save(options.plan)
-    (options.plan / "show.toml").write_text(show_file(addresses, FORMAT, options.slack_ms))
+    (options.plan / "show.toml").write_text(show_file(addresses, options.slack_ms))
     program = options.framelock.resolve()
     subprocess.run([program, "secrets", "show.toml"], cwd=options.plan, check=True, stdout=subprocess.DEVNULL)
-    token = subprocess.check_output([program, "token", "add", "operators", "--production", "*"],
-                                    cwd=options.plan, text=True)
-    (options.plan / "operators.token").write_text(token.strip())
+    for name in ("operators", "engineer"):
+        rights = ["--supervisor"] if name == "engineer" else []
+        token = subprocess.check_output([program, "token", "add", name, "--production", "*", *rights],
+                                        cwd=options.plan, text=True)
+        (options.plan / f"{name}.token").write_text(token.strip())
 
 
 def run_machine(options: argparse.Namespace) -> None:
@@ -57,7 +60,7 @@ def judge_run(options: argparse.Namespace) -> None:
         print(*run.trace(moment), sep="\n")
     complaints = [*run.complaints(), *(plants.missed_plants(run) if options.plants else [])]
     failed = bool(complaints or not options.plants and run.counts()[0])
-    print(*run.summary(), *complaints, "FAILED" if failed else "PASSED", sep="\n")
+    print(*causes(run), *run.summary(), *complaints, "FAILED" if failed else "PASSED", sep="\n")
     sys.exit(failed)
 
 
@@ -84,7 +87,7 @@ def main() -> None:
     plan.add_argument("--every-s", type=float, default=EVERY_S, help="from one fault to the next")
     plan.add_argument("--slack-ms", type=int, help="for every production; by default the show file leaves it out")
     run.add_argument("machine", choices=ROLES, metavar="machine", help="as `needs` names it")
-    run.add_argument("--start", type=float, required=True, help="the Unix time of the first frame, 40 s or more ahead")
+    run.add_argument("--start", type=float, required=True, help="the Unix time of the first frame, 60 s or more ahead")
     run.add_argument("--scratch", type=Path, required=True, help="a folder for the node's disk")
     options = parser.parse_args()
     options.do(options)

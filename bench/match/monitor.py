@@ -1,4 +1,4 @@
-"""Listens to both legs of a hub's streams. The kernel stamps each packet, so the monitor may take its time."""
+"""Listens to both legs of one pair of receivers' streams. The kernel stamps each packet, so the monitor may take its time."""
 
 import os
 import socket
@@ -35,11 +35,11 @@ def drain(way_in: socket.socket, leg: int) -> Iterator[Copy]:
             yield Copy(seconds + nanoseconds / 1e9, leg, packet)
 
 
-def run_monitor(hub: str, start_s: float, record: Record) -> None:
+def run_monitor(pair: tuple[str, int], start_s: float, record: Record) -> None:
     """Records each change in what a stream shows, and every five seconds how far it has got."""
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))  # Taking packets in comes first.
     legs = {index: [listen(stream.port(leg)) for leg in (0, 1)]
-            for index, stream in enumerate(STREAMS) if stream.hub == hub}
+            for index, stream in enumerate(STREAMS) if (stream.hub, stream.pair) == pair}
     first = frame = frame_at(start_s)
     merges = {index: Merge(STREAMS[index], first) for index in legs}
     waiting: dict[int, list[Copy]] = {index: [] for index in legs}

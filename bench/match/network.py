@@ -11,7 +11,7 @@ from contextlib import ExitStack
 
 from monitor import SO_RCVBUFFORCE
 from plan import Fault, Plan
-from shape import CAMERA_PORT, LEG_PORTS, NODE_PORT, ROLES, camera_machines, monitors, parent, receivers
+from shape import CAMERA_PORT, LEG_PORTS, NODE_PORT, ROLES, camera_machines, monitors, pair_of, parent, receivers
 
 DETOUR = 5000  # Added to the port of a packet that is to be held or altered. The sum is below ephemeral ports.
 
@@ -32,11 +32,11 @@ class Network:
             first, second = (self._plan.addresses[name] for name in camera_machines(parent(self._machine)))
             join = f"ip saddr {second} udp dport {CAMERA_PORT}-{LEG_PORTS[0] - 1} ip saddr set {first};"
         if ROLES[self._machine] == "receiver":
-            first, second = (self._plan.addresses[name] for name in monitors(parent(self._machine)))
+            first, second = (self._plan.addresses[name] for name in monitors(*pair_of(self._machine)))
             mirror = (f"ip daddr {first} udp dport {LEG_PORTS[0]}-{NODE_PORT - 1} "
                       f"ip daddr set {second} dup to {second} ip daddr set {first};")
         if ROLES[self._machine] == "monitor":  # A mirrored packet's checksum is wrong. Its pixels are checked anyway.
-            senders = ", ".join(self._plan.addresses[name] for name in receivers(parent(self._machine)))
+            senders = ", ".join(self._plan.addresses[name] for name in receivers(*pair_of(self._machine)))
             accept = f"ip saddr {{ {senders} }} udp dport 0-{DETOUR + NODE_PORT} udp checksum set 0;"
         nft(f"""table ip match {{
                   chain join {{ type filter hook prerouting priority -310; {join} }}

@@ -1,7 +1,10 @@
 """A machine's framelock process, on a small disk of its own that can be stopped or filled."""
 
+import fcntl
+import os
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from contextlib import suppress
@@ -11,6 +14,7 @@ from record import file_of
 from shape import ROLES
 
 DISK_BYTES = 256 << 20
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
 
 
 class Node:
@@ -31,6 +35,7 @@ class Node:
         shutil.copy(self._plan_folder / "show.toml", self._disk)
         shutil.copytree(self._plan_folder / "secrets", self._disk / "secrets")
         subprocess.run(["chmod", "-R", "go=", self._disk / "secrets"], check=True)
+        os.sync()
         self.start()
         return self
 
@@ -50,6 +55,19 @@ class Node:
         self.process.wait()
         if empty_disk:
             shutil.rmtree(self._disk / "stores", ignore_errors=True)
+        time.sleep(for_s)
+        self.start()
+
+    def cut_power(self, for_s: float) -> None:
+        """The disk goes first, and loses whatever was not synced."""
+        self.process.send_signal(signal.SIGSTOP)
+        disk = os.open(self._disk, os.O_RDONLY)
+        fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSH))
+        os.close(disk)
+        self.process.kill()
+        self.process.wait()
+        subprocess.run(["umount", self._disk], check=True)
+        subprocess.run(["mount", "-o", "loop", self._image, self._disk], check=True)
         time.sleep(for_s)
         self.start()
 

@@ -34,7 +34,7 @@ ADDRESSES = {name: f"10.0.{LANS.index(LAN_OF[name])}.{10 + number}" for number, 
 CORES_A_MACHINE = 4  # So the host needs 12, to keep three routers apart.
 SETTING_UP_S = 10
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
-WALL_OFFSET_AT = 16  # in `Faults`, of src/drill/faults/fault_layer.h
+WALL_OFFSET_AT = 16  # in `Faults`, of src/instruments/drill/faults/fault_layer.h
 
 
 class SteppableNode(Node):

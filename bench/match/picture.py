@@ -3,15 +3,15 @@
 import hashlib
 import struct
 
-from shape import FPS
+from shape import FPS, LAYOUT
 
-FORMAT = "raw 80x16 4:2:2 8-bit"  # 1.02 Mbit/s
 ROWS = 16
+FORMAT = f"raw {LAYOUT.width}x{ROWS} 4:2:2 8-bit"
 PIXEL_BYTES = 2
-ROW_BYTES = 80 * PIXEL_BYTES
-PACKETS = 2
+ROW_BYTES = LAYOUT.width * PIXEL_BYTES
+PACKETS = LAYOUT.packets
 TICKS_A_FRAME = 90000 // FPS
-LABEL = struct.Struct("!BQ")
+LABEL = struct.Struct("!HQ")
 HEADER = struct.Struct("!BBHII")
 SEGMENT = struct.Struct("!HHH")
 HAS_EXTENSION = 0x10

@@ -2,15 +2,19 @@
 
 import json
 import random
+from collections.abc import Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-from shape import ALL_PORTS, HUBS, PATHS, PERIOD_S, ROLES, VENUES, parent, path_ports
+from shape import ALL_PORTS, HUBS, LAYOUT, PATHS, PERIOD_S, ROLES, VENUES, parent, path_ports, team_of
 
 EVERY_S = 30
 LONGEST_S = 5
+STOP_EVERY_S = 5
+STOP_S = (0.010, 0.120)
+RECOVERY_S = 8
 PATH_FAULTS = ["jitter", "delay", "loss", "cut", "duplicate", "corrupt"]
-MACHINE_FAULTS = ["kill", "pause", "isolate", "slow_disk", "full_disk", "clock_step"]
+MACHINE_FAULTS = ["kill", "pause", "isolate", "slow_disk", "full_disk", "clock_step", *["power_cut"] * 3 * LAYOUT.is_restless]
 NETWORK_FAULTS = [*PATH_FAULTS, "isolate"]
 
 
@@ -40,6 +44,7 @@ class Plan:
     addresses: dict[str, str]
     time_server: str | None
     faults: list[Fault]
+    slack_ms: int | None = None
 
     def save(self, folder: Path) -> None:
         (folder / "plan.json").write_text(json.dumps(asdict(self)))
@@ -75,3 +80,16 @@ def draw_faults(seed: int, duration_s: float, every_s: float, kinds: list[str]) 
             fault.amount_s = dice.choice([-3600, -37, -1, 1, 37, 3600])
         faults.append(fault)
     return faults
+
+
+def stops_of(plan: Plan, machine: str) -> Iterator[tuple[float, float]]:
+    """When a node is stopped, and for how long. Of a team only one is out at a time, by a stop or by a fault."""
+    team = team_of(machine)
+    faults = [fault for fault in plan.faults if fault.kind in MACHINE_FAULTS and fault.machines[0] in team]
+    slot_s = STOP_EVERY_S / len(team)
+    for turn in range(int(plan.duration_s / STOP_EVERY_S)):
+        place = random.Random(f"{plan.seed}/{team[0]}/{turn}").sample(team, len(team)).index(machine)
+        dice = random.Random(f"{plan.seed}/{machine}/{turn}")
+        at_s = turn * STOP_EVERY_S + place * slot_s + dice.uniform(0, slot_s - STOP_S[1] - 2 * PERIOD_S)
+        if not any(fault.at_s - 1 < at_s < fault.at_s + fault.for_s + RECOVERY_S for fault in faults):
+            yield at_s, dice.uniform(*STOP_S)

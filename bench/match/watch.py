@@ -8,12 +8,12 @@ import time
 
 from plan import Plan
 from record import Clock, Record
-from shape import REGIONS, ROLES, gateways, monitors, parent, receivers
+from shape import PERIOD_S, ROLES, TRUCKS, gateways, monitors, pair_of, parent, receivers
 
-WATCH_EVERY_S = 0.004
+WATCH_EVERY_S = PERIOD_S / 5
 STALL_S = 0.004
 BEACON_PORT = 9200
-BEACON_EVERY_S = 0.010
+BEACON_EVERY_S = PERIOD_S / 2
 LAG_S = 0.008
 STAMP = struct.Struct("!d")
 
@@ -35,8 +35,10 @@ def watch_core(core: int, clock: Clock, record: Record) -> None:
 def downstream_of(machine: str) -> list[str]:
     site = parent(machine)
     if ROLES[machine] == "cameras":
-        return [gateway for venue in REGIONS[site] for gateway in gateways(venue)]
-    near = {"gateway": gateways(site), "router": receivers(site), "receiver": monitors(site)}.get(ROLES[machine], [])
+        return [gateway for venue in TRUCKS[site] for gateway in gateways(venue)]
+    if ROLES[machine] == "receiver":
+        return monitors(*pair_of(machine))
+    near = {"gateway": gateways(site), "router": receivers(site)}.get(ROLES[machine], [])
     return [name for name in near if name != machine]
 
 

@@ -5,7 +5,7 @@
 #include "drill/faults/fault_layer.h"
 #include "io/priority.h"
 #include "io/udp.h"
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
 #include "rtp_show/pictures.h"
 
 namespace framelock::bench {

@@ -6,8 +6,8 @@
 #include "drill/faults/fault_layer.h"
 #include "io/priority.h"
 #include "io/udp.h"
-#include "rtp/black.h"
-#include "rtp/jpeg_xs_picture.h"
+#include "rtp/formats/black.h"
+#include "rtp/formats/jpeg_xs_picture.h"
 #include "rtp_show/pictures.h"
 
 namespace framelock::bench {

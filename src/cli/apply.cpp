@@ -1,4 +1,6 @@
 // The commands that change a show's file and print it: apply and show.
+#include "cli/apply.h"
+
 #include <fmt/format.h>
 #include <pwd.h>
 
@@ -6,20 +8,22 @@
 
 #include "catalogue/era.h"
 #include "catalogue/parts.h"
+#include "cli/amend.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
 #include "cli/spread.h"
 #include "cli/stranding.h"
 #include "io/host_name.h"
 #include "io/platform.h"
-#include "rtp/stills.h"
+#include "rtp/formats/stills.h"
 #include "setup/founding.h"
 #include "setup/last_version.h"
 #include "setup/own_note.h"
-#include "show/change.h"
-#include "show/difference.h"
+#include "show/changes/change.h"
+#include "show/changes/difference.h"
+#include "show/changes/version_mark.h"
+#include "show/placing/cores.h"
 #include "show/show_file.h"
-#include "show/version_mark.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -55,8 +59,8 @@ std::string this_user(const DeskClient& desk) {
   throw CLI::RuntimeError(1);
 }
 
-Version fetch_version(const DeskClient& desk) {
-  const std::string body = desk.get("/v1/version").body;
+Version fetch_version(const DeskClient& desk, const std::string& query = "") {
+  const std::string body = desk.get("/v1/version" + query).body;
   std::optional<Version> version = decode<Version>(Buffer(body.begin(), body.end()));
   if (!version) throw InputError("the desk's version of the show makes no sense");
   return *std::move(version);
@@ -111,6 +115,30 @@ json post_file(const DeskClient& desk, const ShowFile& file) try {
     }
   }
   return {{"result", "unknown"}};
+}
+
+/// Teams change their productions all day, so a file that only they have overtaken is made again, on top of
+/// their version.
+json post_past_teams(const DeskClient& desk, ShowFile& file, Version& in_force,
+                     const std::function<ShowFile()>& make_again) {
+  const MonoTime deadline = real_platform().now() + 30s;
+  while (true) {
+    json answer = post_file(desk, file);
+    if (answer["result"] == "applied" || answer["result"] == "refused" || begins_catalogue(file.approval) ||
+        real_platform().now() > deadline)
+      return answer;
+    Version newest = fetch_version(desk);
+    for (int looks = 0; answer["result"] == "overtaken" && newest.number <= in_force.number && looks < 40;
+         ++looks) {
+      std::this_thread::sleep_for(25ms);
+      newest = fetch_version(desk);
+    }
+    if (newest.number <= in_force.number || newest.proposed || !newest.file.plant ||
+        plant_approval(newest.file) != plant_approval(in_force.file))
+      return answer;
+    in_force = std::move(newest);
+    file = make_again();
+  }
 }
 
 /// Returns the version's number.
@@ -180,6 +208,7 @@ bool was_founded_elsewhere(const DeskClient& desk, const Show& show, const ShowK
 void found(const ApplyOptions& options, const DeskClient& desk, const Show& show, const ShowKey& key) {
   if (is_founded(show.secrets) || was_founded_elsewhere(desk, show, key))
     return found_another(options, show, key);
+  check_cores(nullptr, show);
   check_stills(show, nullptr);
   for (const auto& [id, still] : show.stills) {
     if (const auto mistake = still.mistake_in_name()) throw InputError(*mistake);
@@ -295,6 +324,7 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
     bars.emplace_back(error.what());
     next = prepare(true);  // What is a mistake even off air is thrown again.
   }
+  const bool needs_restart = !bars.empty();
   check_stills(*next.to, next.from.get());
 
   if (digest_of(next.file) == digest_of(in_force.file) && !options.is_order && stranding.productions.empty())
@@ -339,7 +369,7 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
     refuse({"the file removes a router whose partner does not answer"},
            "Bring that one back first. --force gives the orders, and loses what they may.\n");
   if (options.is_dry_run) return;
-  const json answer = post_file(desk, next.file);
+  const json answer = post_past_teams(desk, next.file, in_force, [&] { return prepare(needs_restart).file; });
   if (answer["result"] == "unknown" && stranding.catalogue && !options.is_order)
     fmt::print("--force gives the catalogue its order.\n");
   const std::uint64_t number = print_outcome(next.file, answer);
@@ -357,7 +387,7 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
       fmt::print("{0} waits for its routers. `framelock start {0}` gives the order.\n", production);
     }
   }
-  print_spread(desk, number, *next.to, next.from.get());
+  print_spread(desk, number, *next.to, next.from.get(), stranding.silent_nodes);
 }
 
 void apply(const ApplyOptions& options, DeskClient desk) {
@@ -382,10 +412,62 @@ bool is_taking_back(const DeskClient& desk, const std::string& production) try {
   return false;  // This is not the engineers' folder, or not their token.
 }
 
+/// Routers take no team's file from a desk. So if all have lost theirs, they know of no catalogue to wait
+/// for.
+bool is_held_only_by_desks(const DeskClient& desk) {
+  return have_routers_no_version(desk) && !has_no_version(desk) && fetch_version(desk).file.plant;
+}
+
 }  // namespace
 
+std::pair<Version, bool> version_at(const DeskClient& desk) { return fetch_and_confirm_version(desk); }
+
+ShowKey key_beside(const DeskClient& desk) { return require_key(*load_show(desk.show_file())); }
+
+void amend(const DeskClient& desk, const Version& in_force, ShowFile file, Approval approval) {
+  const ShowKey key = key_beside(desk);
+  file.approval = std::move(approval);
+  file.approval.follows = in_force.number;
+  file.approval.by = this_user(desk);
+  sign(file, key.id, key.key);
+  const Version next{key.id, print_outcome(file, post_file(desk, file)), file};
+  note_version(load_show(desk.show_file())->secrets, next);
+  print_spread(desk, next.number, *read_show(next), nullptr);
+}
+
+void apply_redeal(const DeskClient& desk, const std::function<RedealRequest(const Show&)>& request_for,
+                  const std::function<void(const Change&)>& check, bool is_dry_run) {
+  const ShowPtr own = load_show(desk.show_file());
+  const ShowKey key = require_key(*own);
+  Version in_force = fetch_version(desk);
+  if (in_force.proposed) refuse({"a file is being applied"}, "Try again in a few seconds.\n");
+  RedealRequest request = request_for(*read_show(in_force, {desk.show_file()}));
+  request.by = this_user(desk);
+  Change change;
+  try {
+    change = prepare_redeal(in_force, desk.show_file(), key, request);
+    if (change.file.pins != in_force.file.pins) check(change);
+  } catch (const InputError& error) {
+    refuse({error.what()}, "");
+  }
+  if (change.file.pins == in_force.file.pins)
+    return fmt::print("Version {} needs no change.\n", in_force.number);
+  fmt::print("From version {}, this:\n  {}\n", in_force.number,
+             fmt::join(describe_difference(in_force.file, *change.from, change.file, *change.to), "\n  "));
+  if (is_dry_run) return;
+  const json answer = post_past_teams(desk, change.file, in_force, [&] {
+    const Change again = prepare_redeal(in_force, desk.show_file(), key, request);
+    check(again);
+    return again.file;
+  });
+  if (answer["result"] == "overtaken") refuse({"another change came first"}, "Give the command again.\n");
+  const std::uint64_t number = print_outcome(change.file, answer);
+  note_version(own->secrets, {key.id, number, change.file});
+  print_spread(desk, number, *change.to, change.from.get());
+}
+
 void order_catalogue_if_it_waits(const DeskClient& desk, const std::string& production) {
-  if (!does_catalogue_wait(desk) && !is_taking_back(desk, production)) return;
+  if (!does_catalogue_wait(desk) && !is_held_only_by_desks(desk) && !is_taking_back(desk, production)) return;
   const ShowKey key = require_key(*load_show(desk.show_file()));
   Version version = fetch_version(desk);
   fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
@@ -434,7 +516,13 @@ void add_show(CLI::App& app) {
   auto* command = app.add_subcommand("show", "Print the show file that is in force");
   const auto desk = std::make_shared<DeskClient>(*command);
   desk->allow_broken_file();  // `framelock show > show.toml` has emptied it.
-  command->callback([desk] {
+  const CLI::Option* earlier =
+      command->add_option("--version", "Print the file of this earlier version")->check(CLI::PositiveNumber);
+  command->callback([desk, earlier] {
+    if (*earlier) {
+      const Version version = fetch_version(*desk, "?number=" + percent_encoded(earlier->as<std::string>()));
+      return fmt::print("{}", with_mark(version.file.text, version.show, version.number));
+    }
     const auto [version, is_confirmed] = fetch_and_confirm_version(*desk);
     fmt::print("{}", with_mark(version.file.text, version.show, version.number));
     fmt::print(stderr, "Version {} of show {}, by {}.\n", version.number, to_string(version.show),

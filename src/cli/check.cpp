@@ -10,16 +10,17 @@
 #include "plan/findings.h"
 #include "plan/needs.h"
 #include "plan/needs_json.h"
-#include "rtp/stills.h"
+#include "rtp/formats/stills.h"
 #include "schedule/sound_levels.h"
 #include "setup/founding.h"
 #include "setup/last_version.h"
-#include "show/reload.h"
-#include "show/secrets.h"
+#include "show/changes/reload.h"
+#include "show/changes/version_mark.h"
+#include "show/groups.h"
+#include "show/keys/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 #include "show/sources.h"
-#include "show/version_mark.h"
 
 namespace framelock {
 namespace {
@@ -113,7 +114,7 @@ bool is_taken_from(const Output& output, Id source, const Show& running, const S
   if (running.stills.contains(source)) return !can_show_still(next, successor, source);
   const Camera* const camera = lookup(next.cameras, source);
   return !may_use(next, next.productions.at(output.production), source) ||
-         (camera != nullptr && !can_show(successor, *camera));
+         changes_group(running, next, source) || (camera != nullptr && !can_show(successor, *camera));
 }
 
 /// A forecast of what the productions' routers will say when the file is applied.
@@ -249,7 +250,9 @@ void check(const CheckOptions& options, DeskClient desk) {
   const ShowPtr running = before ? read_show({.file = *before}, {options.file}) : nullptr;
   const ShowFile file = pack_show_without_stills(options.file, before ? &*before : &in_force, ask_system);
   // Nodes do without a name that has no address. This says where it is, and what is wrong with it.
-  if (Hosts strict; !file.hosts.empty()) parse_pinned_show(file.text, options.file, &strict, file.pins);
+  // Nor do they read a booked production.
+  if (Hosts strict; !file.hosts.empty() || !file.pins.roster.booked.empty())
+    parse_pinned_show(file.text, options.file, &strict, file.pins);
   const ShowPtr show = read_show({.file = file}, {options.file});
   Findings findings = examine(*show);
   std::ranges::copy(doubts, std::back_inserter(findings.warnings));

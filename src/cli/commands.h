@@ -23,6 +23,9 @@ void add_reset(CLI::App& app);
 void add_apply(CLI::App& app);
 void add_show(CLI::App& app);
 void add_reload(CLI::App& app);
+void add_drain(CLI::App& app);
+void add_production(CLI::App& app);
+void add_upgrade(CLI::App& app);
 /// No production can take an order until the catalogue runs. Its own order needs the show's key.
 void order_catalogue_if_it_waits(const DeskClient& desk, const std::string& production);
 /// Waits, and prints whether it is live. Throws if it is not. It does not start without `survivor`, if that
@@ -42,6 +45,8 @@ void add_status(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_start(CLI::App& app);
 void add_token(CLI::App& app);
+void add_backup(CLI::App& app);
+void add_restore(CLI::App& app);
 
 // Rehearsing.
 void add_drill(CLI::App& app);

@@ -70,12 +70,17 @@ http::Request json_post(const std::string& target, const nlohmann::json& body) {
 
 }  // namespace
 
+std::string percent_encoded(const std::string& text) {
+  std::string encoded;
+  for (const unsigned char byte : text) encoded += fmt::format("%{:02x}", byte);
+  return encoded;
+}
+
 std::string query_of(std::span<CLI::Option* const> options) {
   std::string query;
   for (const CLI::Option* option : options) {
     const auto value = option->as<std::string>();
-    const std::vector<std::uint8_t> bytes(value.begin(), value.end());
-    if (!bytes.empty()) query += fmt::format("{}=%{:02x}&", option->get_single_name(), fmt::join(bytes, "%"));
+    if (!value.empty()) query += fmt::format("{}={}&", option->get_single_name(), percent_encoded(value));
   }
   return query;
 }
@@ -129,10 +134,19 @@ nlohmann::json DeskClient::post(const std::string& target, const nlohmann::json&
   return nlohmann::json::parse(call(json_post(target, body)).body);
 }
 
+nlohmann::json DeskClient::send(http::Request request) const {
+  return nlohmann::json::parse(call(std::move(request), {}, {}, 1min).body);
+}
+
 nlohmann::json DeskClient::post_bytes(const std::string& target, Bytes body) const {
+  return nlohmann::json::parse(exchange(target, body));
+}
+
+Buffer DeskClient::exchange(const std::string& target, Bytes body) const {
   const http::Request request{
       "POST", target, {{"content-type", "application/x-protobuf"}}, {body.begin(), body.end()}};
-  return nlohmann::json::parse(call(request, {}, {}, 5min).body);
+  const std::string answer = call(request, {}, {}, 5min).body;
+  return {answer.begin(), answer.end()};
 }
 
 nlohmann::json DeskClient::post_dated(const std::string& target, nlohmann::json body) const {

@@ -23,8 +23,12 @@ class DeskClient {
     return call({.target = target}, take_part);
   }
   nlohmann::json post(const std::string& target, const nlohmann::json& body) const;
+  /// For a change to a production, which may wait for others.
+  nlohmann::json send(http::Request request) const;
   /// For a large body, whose answer may be slow.
   nlohmann::json post_bytes(const std::string& target, Bytes body) const;
+  /// Likewise, for an answer that is bytes too.
+  Buffer exchange(const std::string& target, Bytes body) const;
   /// Adds the frame of this moment as `pressed_frame`, so that the command ages wherever it is held up.
   /// If it has left and no answer comes, that is the answer `unknown`.
   nlohmann::json post_dated(const std::string& target, nlohmann::json body) const;
@@ -51,6 +55,7 @@ class DeskClient {
   std::string authority_;
 };
 
+std::string percent_encoded(const std::string& text);
 /// The options that were given, as the parameters of a request.
 std::string query_of(std::span<CLI::Option* const> options);
 /// The `timecode` of an answer or a cut, with its zone, and its date if that is not today's.

@@ -24,6 +24,10 @@ void add_drill(CLI::App& app) {
                     "Afterwards, keep the show on air until Ctrl-C, and print its console's address");
   command->add_flag("!--no-stall-watch", options->run.watch_stalls,
                     "Do not watch for stalls of this machine, so that none excuses a frame");
+  command
+      ->add_option("--next-release", options->run.next_release,
+                   "The program that the drill upgrades nodes to")
+      ->check(CLI::ExistingFile);
   const auto choose_emulator = [options](const std::string& form) {
     options->run.emulator = form == "layer" ? drill::EmulatorForm::kLayer : drill::EmulatorForm::kProcess;
   };

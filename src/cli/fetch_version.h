@@ -2,11 +2,11 @@
 
 #include <stop_token>
 
-#include "show/bundle_file.h"
-#include "show/dismissal.h"
+#include "show/changes/dismissal.h"
+#include "show/changes/version.h"
 #include "show/input_error.h"
+#include "show/keys/bundle_file.h"
 #include "show/show.h"
-#include "show/version.h"
 
 namespace framelock {
 

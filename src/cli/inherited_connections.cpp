@@ -6,7 +6,7 @@
 
 #include "nmos/record.h"
 #include "show/address_kind.h"
-#include "show/private_file.h"
+#include "show/keys/private_file.h"
 #include "show/read_failure.h"
 #include "show/setting.h"
 #include "wire/codec.h"

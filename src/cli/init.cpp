@@ -5,8 +5,8 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "setup/founding.h"
-#include "show/private_file.h"
-#include "show/secrets.h"
+#include "show/keys/private_file.h"
+#include "show/keys/secrets.h"
 #include "show/show_file.h"
 #include "show/starter.h"
 

@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/first_process.h"
+#include "wire/protocol.h"
 
 namespace framelock {
 namespace {
@@ -37,7 +38,7 @@ void say_last_words(const char* words) {
 int run(int argc, char** argv) {
   spdlog::set_default_logger(spdlog::stderr_color_mt("framelock"));
   CLI::App app{"A live production router for distant venues", "framelock"};
-  app.set_version_flag("--version", "framelock " FRAMELOCK_VERSION);
+  app.set_version_flag("--version", fmt::format("framelock {}", this_release().name));
 
   // Setting up.
   add_init(app);
@@ -51,6 +52,8 @@ int run(int argc, char** argv) {
   add_apply(app);
   add_show(app);
   add_reload(app);
+  add_drain(app);
+  add_upgrade(app);
 
   // Running nodes.
   add_nodes(app);
@@ -65,6 +68,9 @@ int run(int argc, char** argv) {
   add_status(app);
   add_incidents(app);
   add_token(app);
+  add_production(app);
+  add_backup(app);
+  add_restore(app);
 
   // Rehearsing.
   add_drill(app);

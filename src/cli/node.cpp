@@ -18,10 +18,11 @@
 #include "proxy/content_monitor.h"
 #include "proxy/proxies.h"
 #include "receiver/receiver.h"
+#include "router/backup_server.h"
 #include "router/router.h"
-#include "rtp/egress.h"
-#include "rtp/ingest.h"
-#include "rtp/stills.h"
+#include "rtp/formats/stills.h"
+#include "rtp/in/ingest.h"
+#include "rtp/out/egress.h"
 #include "sidecar/supervisor.h"
 #include "tally/guard.h"
 #include "tally/sender.h"
@@ -119,6 +120,7 @@ Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& ope
   const TokenKeeper tokens(*router, router->tokens());
   PageKeeper pages(*router);
   router->on_pages = std::bind_front(&PageKeeper::on_message, &pages);
+  const BackupServer backups(*router, *store, pages);
   Historian historian(*router, show.follows_crash(), show.home().folder());
   const Step step = process->run(*router, &historian);
   router->close();

@@ -9,13 +9,14 @@
 #include "cli/inherited_connections.h"
 #include "cli/reload.h"
 #include "cli/version_search.h"
+#include "desk/version_history.h"
 #include "io/metrics_server.h"
 #include "io/side_thread.h"
 #include "node/versions.h"
 #include "proxy/content_monitor.h"
 #include "router/router.h"
 #include "show/input_error.h"
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 
 namespace framelock {
 namespace {
@@ -105,7 +106,8 @@ NodeShow::Step NodeProcess::run(Node& node, Historian* historian, std::vector<rt
     wake_main_thread();
   };
   node.versions().why_unreadable = [origin = show_.own_file().path()](const ShowFile& file) {
-    return why_unreadable(file, origin);
+    const std::optional<std::string> unfit = this_release().why_unfit(protocol_of(file));
+    return unfit ? unfit : why_unreadable(file, origin);
   };
   SideThread copier;
   node.versions().run_aside = std::bind_front(&SideThread::post, &copier);
@@ -163,8 +165,10 @@ NodeShow::Step NodeProcess::serve(Node& node) {
 
 NodeShow::Step NodeProcess::take_version(Node& node, const Version& version) {
   const ShowPtr before = show_.show();
-  if (config_.role == Role::kDesk && version.number > show_.version().number)
+  if (config_.role == Role::kDesk && version.number > show_.version().number) {
     save_former_version(show_.records(), show_.version(), platform().wall());
+    keep_history(show_.records(), show_.version(), version);
+  }
   const Step step = show_.take(version);
   tell_up();
   if (step == Step::kReload) use_show(node);

@@ -58,6 +58,7 @@ Spread find_spread(const DeskClient& desk, std::uint64_t number, const Show& sho
   Spread spread;
   for (const Id id : show.node_order) {
     const std::string name = show.name_of(id);
+    if (show.nodes.at(id).is_drained && !versions.contains(name)) continue;  // It may be switched off.
     if (const NodeVersion& node = versions[name]; node.number < number) {
       (before != nullptr && !before->nodes.contains(id) ? spread.fresh : spread.behind).push_back(name);
     } else if (node.number > at_hubs || node.has_other_file) {
@@ -73,13 +74,16 @@ void print_names(std::string_view heading, const std::vector<std::string>& names
 
 }  // namespace
 
-void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show, const Show* before) {
+void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show, const Show* before,
+                  const std::set<std::string>& silent) {
+  const auto is_silent = [&](const std::string& name) { return silent.contains(name); };
   Spread spread;
   const MonoTime deadline = real_platform().now() + kSpreadPatience;
   do {
     std::this_thread::sleep_for(300ms);
     spread = find_spread(desk, number, show, before);
-  } while (!(spread.behind.empty() && spread.astray.empty()) && real_platform().now() < deadline);
+  } while (!(std::ranges::all_of(spread.behind, is_silent) && spread.astray.empty()) &&
+           real_platform().now() < deadline);
 
   const std::size_t lacking = spread.behind.size() + spread.fresh.size() + spread.astray.size();
   if (lacking == 0) return fmt::print("All {} nodes have it.\n", show.nodes.size());
@@ -95,6 +99,14 @@ bool has_no_version(const DeskClient& desk) {
   return std::ranges::none_of(versions_at(desk), [](const auto& node) {
     return node.second.role == "desk" && node.second.number > 0;
   });
+}
+
+bool have_routers_no_version(const DeskClient& desk) {
+  std::set<std::uint64_t> numbers;
+  for (const auto& [name, node] : versions_at(desk)) {
+    if (node.role == "router") numbers.insert(node.number);
+  }
+  return numbers == std::set<std::uint64_t>{0};
 }
 
 std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/desk_client.h"
-#include "show/pins.h"
+#include "show/placing/pins.h"
 
 namespace framelock {
 
@@ -10,10 +10,14 @@ namespace framelock {
 inline constexpr Duration kSpreadPatience = 5s;
 
 /// Waits for the nodes to have that version, and says which do not. `before` is null for a founding.
-void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show, const Show* before);
+/// It does not wait for those that were `silent` already.
+void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show, const Show* before,
+                  const std::set<std::string>& silent = {});
 
 /// Whether no desk that answers has one.
 bool has_no_version(const DeskClient& desk);
+/// Whether routers answer, and none of them has one.
+bool have_routers_no_version(const DeskClient& desk);
 /// The highest that any node runs, and at least `known`.
 std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known);
 /// Routers know from their stores which file added each production. This

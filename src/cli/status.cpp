@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "cli/releases.h"
 #include "cli/terminal.h"
 #include "desk/api/requests.h"
 #include "show/input_error.h"
@@ -108,6 +109,33 @@ void print_clocks(const json& status) {
   print_table(rows);
 }
 
+/// Such as "1.2 of 8", or "1.2" where nothing says how much there is.
+std::string share_text(const json& used, const json& whole, int decimals) {
+  const std::string part = used.is_null() ? "?" : fmt::format("{:.{}f}", used.get<double>(), decimals);
+  return whole.is_null() ? part : fmt::format("{} of {:g}", part, std::round(whole.get<double>() * 10) / 10);
+}
+
+void print_room(const json& status) {
+  std::vector<Row> machines{{"MACHINE", "ZONE", "CORES", "MEMORY, GB", ""}};
+  for (const json& machine : status.value("machines", json::array())) {
+    const std::vector<std::string> waits_for = machine["waits_for"];
+    machines.push_back(
+        {text(machine["node"]), text(machine["zone"]), share_text(machine["busy_cores"], machine["cores"], 1),
+         share_text(machine["used_memory_gb"], machine["memory_gb"], 1),
+         machine["state"] == "drained"    ? "drained: it may be switched off"
+         : machine["state"] == "draining" ? fmt::format("DRAINING: {}", fmt::join(waits_for, ", and "))
+                                          : ""});
+  }
+  print_table(machines);
+  std::vector<Row> lines{{"LINE OF", "PATH", "MBIT/S OUT", "MBIT/S IN"}};
+  for (const json& line : status.value("lines", json::array())) {
+    lines.push_back({text(line["site"]), text(line["path"]),
+                     share_text(line["out_mbps"], line["out_capacity_mbps"], 0),
+                     share_text(line["in_mbps"], line["in_capacity_mbps"], 0)});
+  }
+  print_table(lines);
+}
+
 void print_version(const json& status) {
   const json& version = status["version"];
   if (version.is_null()) return;
@@ -172,7 +200,9 @@ void print_status(const json& status, bool all_paths) {
   print_troubles(status);
   print_outputs(status);
   print_clocks(status);
+  print_room(status);
   print_version(status);
+  print_releases(status);
   print_seats(status);
   print_paths(status, all_paths);
   std::vector<Row> alarms{{"ALARM", "NODE", "SUBJECT", "CAUSE"}};
@@ -193,7 +223,8 @@ void add_status(CLI::App& app) {
       status->add_flag("--all-paths")->description("List every pair of nodes, not one for each two sites");
   status->callback([=, desk = std::make_shared<DeskClient>(*status)] {
     const std::string body =
-        desk->get(*as_json ? "/v1/status" : "/v1/status?metric=seat&metric=seat_wanted").body;
+        desk->get(*as_json ? "/v1/status" : "/v1/status?metric=seat&metric=seat_wanted&metric=release_info")
+            .body;
     if (*as_json) return fmt::print("{}\n", body);
     print_status(json::parse(body), static_cast<bool>(*all));
   });

@@ -122,6 +122,8 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
   const auto is_new = [&](Id router) { return !roll.known.contains(next.name_of(router)); };
   const auto may_answer = [&](Id router) { return answers(router) || is_new(router); };
   Stranding stranding;
+  std::ranges::set_difference(roll.known, roll.answering,
+                              std::inserter(stranding.silent_nodes, stranding.silent_nodes.end()));
   std::vector<Id> others;
   for (const Id id : next.production_order) {
     const Production& production = next.productions.at(id);

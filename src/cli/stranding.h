@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cli/desk_client.h"
-#include "show/seats.h"
+#include "show/placing/seats.h"
 
 namespace framelock {
 
@@ -26,6 +26,7 @@ struct Stranding {
   /// The file removes a seat's router beside one that does not answer.
   bool removes_survivor = false;
   Silence silence;  ///< Of those productions.
+  std::set<std::string> silent_nodes;
 };
 
 /// Whether the catalogue's routers say that it needs an order. Routers that have just started take a few

@@ -9,6 +9,7 @@
 #include "cli/desk_client.h"
 #include "setup/home.h"
 #include "setup/last_version.h"
+#include "show/roster.h"
 #include "show/show_file.h"
 
 namespace framelock {
@@ -27,15 +28,23 @@ Version version_in_force(const TokenOptions& options, const Show& show) {
   return newest_version_here(options.show_file).value_or(Version{});
 }
 
+bool is_booked_in(const Show& show, const std::string& name) {
+  const ListedProduction* listed = lookup(roster_of(show).productions, name);
+  return listed != nullptr && listed->state == ProductionState::kBooked;
+}
+
 void add(const TokenOptions& options) {
   const ShowPtr show = show_in_use(options.show_file);
   const Pins in_force = version_in_force(options, *show).file.pins;
   Grant grant = options.grant;
+  for (auto* names : {&grant.productions, &grant.watches})
+    std::ranges::transform(*names, names->begin(), composed);
   for (const auto& [option, names] :
        {std::pair{"--production", grant.productions}, {"--watch", grant.watches}}) {
     for (const std::string& name : names) {
       if (name != kEveryProduction && !show->productions.contains(id_of(name)) &&
-          !in_force.routers.contains(id_of(name)))
+          !in_force.routers.contains(id_of(name)) && !in_force.roster.booked.contains(id_of(name)) &&
+          !is_booked_in(*show, name))
         throw InputError(fmt::format("{}: {} has no production \"{}\"", option, options.show_file, name));
     }
   }

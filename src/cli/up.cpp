@@ -10,8 +10,8 @@
 #include "io/child.h"
 #include "io/queued_log.h"
 #include "setup/home.h"
-#include "show/private_file.h"
-#include "show/secrets.h"
+#include "show/keys/private_file.h"
+#include "show/keys/secrets.h"
 #include "show/show_file.h"
 
 namespace framelock {

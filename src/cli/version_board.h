@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "io/descriptor.h"
-#include "show/version.h"
+#include "show/changes/version.h"
 
 namespace framelock {
 

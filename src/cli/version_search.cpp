@@ -10,7 +10,7 @@
 #include "node/versions.h"
 #include "setup/removal.h"
 #include "show/address_kind.h"
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 
 namespace framelock {
 namespace {

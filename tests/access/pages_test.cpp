@@ -6,7 +6,7 @@
 
 #include "access/page_sync.h"
 #include "link/rig.h"
-#include "show/private_file.h"
+#include "show/keys/private_file.h"
 #include "show/setting.h"
 #include "support/scratch.h"
 

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "show/private_file.h"
-#include "show/secrets.h"
+#include "show/keys/private_file.h"
+#include "show/keys/secrets.h"
 #include "show/setting.h"
 #include "show/shows.h"
 #include "support/scratch.h"

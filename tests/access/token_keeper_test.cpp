@@ -7,8 +7,8 @@
 #include "access/token_file.h"
 #include "desk/desk.h"
 #include "link/rig.h"
-#include "show/private_file.h"
-#include "show/secrets.h"
+#include "show/keys/private_file.h"
+#include "show/keys/secrets.h"
 #include "support/scratch.h"
 
 namespace framelock::sim {

@@ -1,8 +1,8 @@
 // A token is for a production, and not for whichever has its name.
 #include "access/grant_in_show.h"
 #include "desk/api/authorizer.h"
+#include "show/changes/version.h"
 #include "show/shows.h"
-#include "show/version.h"
 
 namespace framelock {
 namespace {

@@ -25,6 +25,8 @@ TEST(ApiSettings, UnsafeOrMistakenOnesAreRefused) {
       {R"(, certificate = "a.pem")", "private_key"},
       {R"(, swp08 = { listen = "10.0.0.1:2008" })", "accept: SW-P-08 has no login"},
       {R"(, swp08 = { listen = "10.0.0.1:2008", accept = "10.0.0.0/8" })", "an IP address without a port"},
+      {R"(, mixer = { listen = "10.0.0.1:8901" })", "accept: TSL has no login"},
+      {R"(, mixer = { listen = "10.0.0.1:8901", accept = "10.0.0.2" })", "list the outputs"},
       {R"(, tally = { to = "10.0.0.2:8900", productions = "nope" })", "no production \"nope\""},
       {R"(, tally = [{ to = "10.0.0.2:8900" }, { to = "10.0.0.2:8900" }])", "is listed twice"},
       {R"(, tally = { to = "10.0.0.2:8900" }, numbering = { cameras = ["v1/cam1", "v1/cam1"] })",

@@ -91,6 +91,20 @@ TEST(Tsl, ANameWithAccentsGoesAsUtf16) {
             (Buffer{14, 0, 0, 1, 0, 0, 2, 1, 0xea, 0, 4, 0, 0xe9, 0, '1', 0}));
 }
 
+TEST(Tsl, AMixersPacketMayHaveManyDisplaysWithAnyLampLit) {
+  using testing::ElementsAre;
+  using testing::Pair;
+  // Screen 1: the left lamp green, the right one amber, and then the text's green beside the left one's red.
+  const Buffer packet{24,  0, 0, 0,    1, 0, 7, 0, 0x20, 0,    2, 0, 'A',
+                      'B', 8, 0, 0x03, 0, 0, 0, 9, 0,    0x18, 0, 0, 0};
+  EXPECT_THAT(read_tsl(packet, 1).value(),
+              ElementsAre(Pair(7, Lamp::kGreen), Pair(8, Lamp::kRed), Pair(9, Lamp::kRed)));
+  EXPECT_THAT(read_tsl(packet, 0).value(), testing::IsEmpty());
+  for (std::size_t size = 0; size < packet.size(); ++size)
+    EXPECT_FALSE(read_tsl(Bytes(packet).first(size), 1));
+  EXPECT_FALSE(read_tsl(Buffer{10, 0, 0, 0, 0, 0, 7, 0, 1, 0, 200, 0}, 0)) << "its text runs past the end";
+}
+
 TEST(Tsl, TallyGoesToABroadcastAddressAndARefusalRaisesAnAlarm) {
   const UdpSocket lamps(Address{.ip = {127, 255, 255, 255}});
   sockaddr_storage bound{};

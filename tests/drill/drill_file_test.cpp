@@ -5,7 +5,7 @@
 #include "drill/plan/network.h"
 #include "drill/plan/staging.h"
 #include "drill/stage.h"
-#include "show/reload.h"
+#include "show/changes/reload.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 

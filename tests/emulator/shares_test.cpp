@@ -25,7 +25,7 @@ EmulatorPlan four_nodes() {
 TEST(EmulatorShares, KeepAWorkersPathsTogetherAndANodesWorkersApart) {
   const EmulatorPlan plan = four_nodes();
   const Wiring wiring(plan);
-  const Duty media = share_out(wiring, 8).at(1);
+  const CrewWork media = share_out(wiring, 8).at(1);
   EXPECT_GT(media.shares.size(), media.most_threads);
   for (const Share& share : media.shares) {
     std::map<Id, std::vector<int>> lanes;
@@ -38,7 +38,7 @@ TEST(EmulatorShares, ExpectToHoldWhatIsReplayedLater) {
   EmulatorPlan plan = four_nodes();
   plan.meddlings.push_back({.nodes = {Id{1}}, .share = 1, .extra = 80ms});
   const Wiring wiring(plan);
-  const Duty media = share_out(wiring, 8).at(1);
+  const CrewWork media = share_out(wiring, 8).at(1);
   std::size_t held_bytes = 0;
   for (const Share& share : media.shares) held_bytes += share.held_bytes;
   EXPECT_GE(held_bytes, 30'000'000) << "80 ms of 3,000 Mbit/s";

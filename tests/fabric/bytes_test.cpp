@@ -1,9 +1,11 @@
 // What a venue sends, beyond the frames that are shown.
 #include "fabric/fabric.h"
-#include "show/placement.h"
+#include "show/placing/placement.h"
 
 namespace framelock::sim {
 namespace {
+
+constexpr double kTooShortForThinCopies = 160;
 
 /// The packets of each frame that v1 sends from the drill's zero on, by flow.
 using PacketsSent = std::map<Id, std::map<FrameNumber, std::size_t>>;
@@ -48,6 +50,7 @@ TEST(Bytes, ACopyHasItsFullParityWhetherOrNotAnotherHubGetsOneToo) {
       {.seconds = 2,
        .mbps = 300,
        .cameras = 1,
+       .delay_ms = kTooShortForThinCopies,
        .hubs = R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
        .production = R"(survive = "hub", deliver = ["a", "b"])",
        .events = R"({ at_s = 0.5, do = "kill", node = "b/r1" })"});
@@ -75,7 +78,7 @@ bool goes_to(const NodeConfig& router, const Batch& batch) {
 }
 
 TEST(Bytes, TheReplicaThatSendsFirstIsDealtOnlyData) {
-  Fabric fabric({.seconds = 0.5, .mbps = 300, .cameras = 2});
+  Fabric fabric({.seconds = 0.5, .mbps = 300, .cameras = 2, .delay_ms = kTooShortForThinCopies});
   const NodeConfig& first = first_replica(*fabric.show, "two/out1");
   const Shape shape(750'000, symbol_bytes(*fabric.show));
   Rows rows = 0;
@@ -101,14 +104,25 @@ Scene six_routers(const std::string& fault = "") {
           .events = fault.empty() ? "" : fmt::format("{{ at_s = 0.3, for_s = 1, {} }}", fault)};
 }
 
-TEST(Bytes, ACameraOnAirHasItsFullParityThoughTheDelayHasTimeForResends) {
-  Fabric fabric(six_routers());
+/// The packets of a frame that is captured half a second into the fault, and those of a full copy.
+std::pair<std::size_t, std::size_t> packets_of_a_frame(const std::string& fault = "") {
+  Fabric fabric(six_routers(fault));
   PacketsSent sent;
   count_packets(fabric, sent);
   const FrameNumber zero = fabric.show->rate.frame_at(fabric.world.now());
   fabric.finish();
   const Shape shape(250'000, symbol_bytes(*fabric.show));
-  EXPECT_EQ(sent.at(id_of("v1/cam1")).at(zero + 40), shape.indexes(first_rows(24)).size());
+  return {sent.at(id_of("v1/cam1")).at(zero + 40), shape.indexes(first_rows(24)).size()};
+}
+
+TEST(Bytes, ACameraOnAirGoesThinWhileBothReplicasGiveReceipts) {
+  const auto [sent, full] = packets_of_a_frame();
+  EXPECT_LT(sent, full * 15 / 24);
+}
+
+TEST(Bytes, ACameraOnAirHasItsFullParityWhileTheReceiptsAreLate) {
+  const auto [sent, full] = packets_of_a_frame(R"(do = "delay", site = "a", one_way = true, extra_ms = 60)");
+  EXPECT_GE(sent, full);
 }
 
 TEST(Holders, SlowRoutersOutsideAProductionCostItNoFrame) {

@@ -102,7 +102,9 @@ TEST(Lines, PathsOnWhichOnlyMediaIsLateAreNamedAndLeftOutUntilTheyMend) {
   EXPECT_THAT(fabric.alarms("v1", "path_late"), HasSubstr("on path 2 to a/r1"));
   delay_the_quickest(0ms);
   fabric.run_to(9s);
-  EXPECT_NEAR(mbps_until(fabric, 10s, 1), usual, usual / 5);
+  // The two have failed together, so each of three paths now carries enough to do alone.
+  EXPECT_NEAR(mbps_until(fabric, 10s, 1), 2 * usual, usual / 5);
+  EXPECT_NEAR(mbps_until(fabric, 11s, 3), 2 * usual, usual / 5);
   EXPECT_EQ(fabric.alarms("v1", "path_late"), "");
   EXPECT_EQ(repeats(fabric, 3500ms, 12s), 0);
 }

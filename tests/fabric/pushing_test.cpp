@@ -1,6 +1,6 @@
 // Holders push their data to the replica that is sending it, and only repairs are fetched.
 #include "fabric/fabric.h"
-#include "show/placement.h"
+#include "show/placing/placement.h"
 
 namespace framelock::sim {
 namespace {
@@ -74,7 +74,9 @@ TEST(Pushing, LeavesOnlyWhatThePathsLoseToBeFetched) {
 }
 
 TEST(Pushing, PassesOnOneCopyOfDataThatCameByTwoPathsAndNoneThatTheReplicaGetsItself) {
-  Lan lan(scene_on("paths = 2, delay_ms = [10, 30], loss = 0"));
+  Scene scene = scene_on("paths = 2, delay_ms = [10, 30], loss = 0");
+  scene.delay_ms = 145;  // Too short for thin copies, which the standby would make whole too.
+  Lan lan(scene);
   const auto packets = lan.between(0s, 2s);
   EXPECT_LT(packets.pushed + packets.relayed, 0.38);
   EXPECT_LT(packets.fetches, 0.5);

@@ -225,6 +225,7 @@ TEST(Recovered, ARouterStandsInForTheOtherReplica) {
 TEST(Recovered, AGatewayStandsInForItsTwin) {
   Fabric fabric({.seconds = 8,
                  .events = R"({ at_s = 0, for_s = 4, do = "slow_threads", node = "v1/g1", extra_us = 1500 },
+                              { at_s = 0, do = "cut", node = "v1/g1", paths = "lan" },
                               { at_s = 6, do = "kill", node = "v1/g2" })",
                  .gateways = 2});
   ASSERT_THAT(fabric.first_alarm("v1/g1", "overloaded", 5900ms), HasSubstr("on air"));

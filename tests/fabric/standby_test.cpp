@@ -1,7 +1,7 @@
 // The second replica stands by, and takes over without losing a frame.
 #include "drill/file/dice.h"
 #include "fabric.h"
-#include "show/placement.h"
+#include "show/placing/placement.h"
 
 namespace framelock::sim {
 namespace {

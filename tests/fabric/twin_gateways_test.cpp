@@ -21,12 +21,14 @@ TEST(TwinGatewayFabric, EachSendsItsPartUntilItIsAlone) {
                  .events = R"({ at_s = 1, for_s = 1.5, do = "kill", node = "v1/g1" })",
                  .gateways = 2});
   fabric.run_to(0s);
-  EXPECT_NEAR(expansion(fabric, "v1/"), 2.7, 0.1);
+  EXPECT_NEAR(expansion(fabric, "v1/"), 2.3, 0.1);
+  EXPECT_EQ(fabric.sum("v1/", "twin_link_up"), 2);
   fabric.run_to(1400ms);
   EXPECT_NEAR(expansion(fabric, "v1/g2"), 2.02, 0.1);
   EXPECT_THAT(fabric.alarms("v1/g2", "twin_down"), HasSubstr("alone"));
+  EXPECT_EQ(fabric.sum("v1/g2", "twin_link_up"), 0);
   fabric.run_to(4s);
-  EXPECT_NEAR(expansion(fabric, "v1/"), 2.7, 0.1);
+  EXPECT_NEAR(expansion(fabric, "v1/"), 2.3, 0.1);
   EXPECT_EQ(fabric.alarms("v1", "twin_down"), "");
   EXPECT_EQ(fabric.sum("a/r", "media_packets_other_version_total"), 0);
   fabric.finish();

@@ -3,8 +3,8 @@
 #include <cstdlib>
 
 #include "fuzz/draws.h"
-#include "rtp/fields.h"
-#include "rtp/input.h"
+#include "rtp/formats/fields.h"
+#include "rtp/in/input.h"
 #include "rtp/streams.h"
 
 using namespace framelock;

@@ -64,7 +64,8 @@ class Inventor {
       return items;
     } else {
       T value{};
-      boost::pfr::for_each_field(value, [&]<class Field>(Field& field) { field = make<Field>(); });
+      codec::for_each_member(value,
+                             [&]<class Field>(codec::Tag /*tag*/, Field& field) { field = make<Field>(); });
       return value;
     }
   }

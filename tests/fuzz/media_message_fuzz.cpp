@@ -19,7 +19,7 @@ Buffer draw_body(const TinyShow& air, Draws& draws, Topic topic) {
       subscriptions.subscriptions.push_back({air.draw_flow(draws), air.draw_frame(draws),
                                              air.draw_frame(draws), Priority(draws.byte() % 5),
                                              draw_span(draws), id_of(draws.one_of({"home", "", "away"}))});
-      subscriptions.out_of_reach.push_back(id_of(draws.one_of({"", "a/r1", "a/r2", "a/r3"})));
+      subscriptions.holders[id_of("v1")].push_back(id_of(draws.one_of({"", "a/r1", "a/r2", "a/r3"})));
     } else if (topic == Topic::kReceiverReport) {
       report.paths.push_back({draws.near(Path{0}), draws.near(0U), draws.near(0U), draw_span(draws)});
     } else {

@@ -12,13 +12,14 @@
 #include "node/air.h"
 #include "node/heard.h"
 #include "node/reach.h"
+#include "router/carrier/messages.h"
 #include "router/fallback_watch.h"
 #include "router/production/cold_takes.h"
 #include "router/push_orders.h"
 #include "schedule/lease_messages.h"
 #include "schedule/testimony.h"
 #include "schedule/view.h"
-#include "show/worker_placement.h"
+#include "show/placing/worker_placement.h"
 
 namespace framelock {
 namespace {
@@ -58,6 +59,10 @@ void fuzz(Draws draws) {
         form<AdoptionReply>(Topic::kAdoption),
         form<PushOrderList>(Topic::kPushOrders),
         form<InHandMessage>(Topic::kInHand),
+        form<CutsRequest>(Topic::kCutsRequest),
+        form<CutsMessage>(Topic::kCuts),
+        form<DutyRequest>(Topic::kDutyRequest),
+        form<DutyWord>(Topic::kDuty),
         form<MonoTime>(Topic::kAirRequest),
         form<AirReport>(Topic::kAir),
         form<ReachRequest>(Topic::kReachRequest),

@@ -8,7 +8,7 @@
 #include "access/token_file.h"
 #include "fuzz/tiny_show.h"
 #include "show/input_error.h"
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 #include "support/scratch.h"
 
 namespace framelock {

@@ -3,9 +3,9 @@
 #include <cstdlib>
 
 #include "fuzz/draws.h"
-#include "rtp/ancillary.h"
-#include "rtp/input.h"
-#include "rtp/level_output.h"
+#include "rtp/formats/ancillary.h"
+#include "rtp/in/input.h"
+#include "rtp/out/level_output.h"
 
 using namespace framelock;
 

@@ -2,7 +2,7 @@
 #include <cstdlib>
 
 #include "fuzz/draws.h"
-#include "rtp/input.h"
+#include "rtp/in/input.h"
 #include "rtp/streams.h"
 
 using namespace framelock;

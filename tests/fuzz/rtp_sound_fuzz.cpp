@@ -2,8 +2,8 @@
 #include <cstdlib>
 
 #include "fuzz/draws.h"
-#include "rtp/input.h"
-#include "venue/twin_stream.h"
+#include "rtp/in/input.h"
+#include "venue/twins/twin_stream.h"
 #include "wire/codec.h"
 
 using namespace framelock;

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "show/reload.h"
+#include "show/changes/reload.h"
 #include "show/show_file.h"
 
 namespace framelock {

@@ -1,11 +1,13 @@
-// A panel's bytes, and the replies that they call for, which must read back whole.
+// A mixer's tally, or a panel's bytes and the replies that they call for, which must read back whole.
 #include <cstdlib>
 
 #include "desk/api/panels/labels.h"
 #include "desk/api/panels/swp08.h"
+#include "tally/tsl.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace framelock;
+  if (const auto displays = read_tsl({data, size}, 0); displays && displays->size() > size) std::abort();
   const std::string name(data, data + size);
   auto messages = swp08::Deframer().feed({data, size});
   messages.emplace_back(std::in_place, data,

@@ -1,5 +1,5 @@
-#include "rtp/stills.h"
-#include "show/reload.h"
+#include "rtp/formats/stills.h"
+#include "show/changes/reload.h"
 #include "show/shows.h"
 #include "show/sources.h"
 

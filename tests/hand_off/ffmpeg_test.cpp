@@ -7,9 +7,9 @@
 #include "hand_off/ffmpeg_command.h"
 #include "hand_off/matroska.h"
 #include "hand_off/tr07.h"
-#include "rtp/black.h"
-#include "rtp/jpeg_xs_encoder.h"
-#include "rtp/jpeg_xs_picture.h"
+#include "rtp/formats/black.h"
+#include "rtp/formats/jpeg_xs_encoder.h"
+#include "rtp/formats/jpeg_xs_picture.h"
 #include "support/command.h"
 
 namespace framelock::hand_off {

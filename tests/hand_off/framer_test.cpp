@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "rtp/fields.h"
-#include "rtp/level_output.h"
+#include "rtp/formats/fields.h"
+#include "rtp/out/level_output.h"
 
 namespace framelock::hand_off {
 namespace {

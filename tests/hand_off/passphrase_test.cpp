@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "show/private_file.h"
+#include "show/keys/private_file.h"
 #include "sidecar/srt_call.h"
 #include "support/command.h"
 

@@ -2,8 +2,8 @@
 
 #include "hand_off/streams.h"
 #include "plan/feeds.h"
-#include "rtp/sdp.h"
-#include "show/change.h"
+#include "rtp/formats/sdp.h"
+#include "show/changes/change.h"
 #include "show/destination_numbers.h"
 #include "show/shows.h"
 #include "show/srt_url.h"

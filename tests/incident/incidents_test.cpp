@@ -7,6 +7,8 @@
 #include "incident/incident_log.h"
 #include "incident/scene.h"
 #include "incident/wording.h"
+#include "show/changes/version.h"
+#include "show/roster.h"
 #include "show/setting.h"
 
 namespace framelock {
@@ -510,6 +512,29 @@ TEST_F(TwoFaults, ATroubleThatOutlastsItsSeemingCauseIsOneOfItsOwn) {
   kill({"v1"}, 10, 20);
   raise("v1", 21, 100, {"no_signal", "v1/cam1", "None."});
   EXPECT_THAT(titles(60), ElementsAre("No signal from v1/cam1", "Venue down: v1"));
+}
+
+TEST_F(TwoFaults, AProductionIsToldNothingOfAnEarlierOneOfItsName) {
+  const std::string with_news = small_show() + "[[production]]\nname = \"news\"\noutputs = 1\n";
+  const ShowFile early = pack_show_text(with_news);
+  const ShowFile between = pack_show_text(with_news + "state = \"ended\"", &early);
+  const ShowPtr late = read_show({.file = pack_show_text(with_news, &between)});
+  const IncidentQuery news{.productions = std::set<std::string>{"news"},
+                           .namesakes = {{"news", namesakes_before(*late, "news")}}};
+  show = read_show({.file = early});
+  kill({"v1"}, 10, 20);
+  EXPECT_THAT(titles(30), ElementsAre("Venue down: v1"));
+  EXPECT_THAT(titles(30, news), ElementsAre());
+  show = late;
+  EXPECT_THAT(titles(30, news), ElementsAre("Venue down: v1"));
+}
+
+TEST_F(TwoFaults, WhatIsNotLiveMakesNoIncident) {
+  use(small_show() + "venues = \"v1\"\n[[production]]\nname = \"news\"\noutputs = 1\nstate = \"rigging\"");
+  kill({"v1"}, 10, 20);
+  kill({"v2"}, 40, 50);
+  repeat("news/out1", "marked", 40, 50);
+  EXPECT_THAT(titles(100), ElementsAre("Venue down: v1"));
 }
 
 TEST_F(TwoFaults, AQueryGetsItsTimeItsProductionsAndTheLatest) {

@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "interop/patch.h"
-#include "rtp/egress.h"
+#include "rtp/out/egress.h"
 #include "rtp/streams.h"
 #include "show/packet_settings.h"
 #include "show/setting.h"

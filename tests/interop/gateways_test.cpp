@@ -11,12 +11,12 @@
 #include "interop/monitors.h"
 #include "interop/patch.h"
 #include "proxy/proxies.h"
-#include "rtp/egress.h"
-#include "rtp/ingest.h"
-#include "rtp/level_output.h"
+#include "rtp/in/ingest.h"
+#include "rtp/out/egress.h"
+#include "rtp/out/level_output.h"
 #include "rtp/streams.h"
 #include "show/shows.h"
-#include "venue/twin_streams.h"
+#include "venue/twins/twin_streams.h"
 
 namespace framelock::interop {
 namespace {

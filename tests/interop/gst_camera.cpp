@@ -12,8 +12,8 @@
 #include "interop/beep.h"
 #include "interop/pipeline.h"
 #include "proxy/test_card.h"
-#include "rtp/media_clock.h"
-#include "rtp/packet.h"
+#include "rtp/formats/media_clock.h"
+#include "rtp/formats/packet.h"
 #include "wire/address.h"
 
 namespace framelock::interop {

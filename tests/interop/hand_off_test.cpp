@@ -10,7 +10,7 @@
 #include "interop/patch.h"
 #include "interop/srt_unit.h"
 #include "io/child.h"
-#include "rtp/sdp.h"
+#include "rtp/formats/sdp.h"
 #include "show/shows.h"
 
 namespace framelock::interop {

@@ -7,9 +7,9 @@
 #include "interop/pipeline.h"
 #include "io/child.h"
 #include "io/platform.h"
-#include "rtp/fields.h"
-#include "rtp/input.h"
-#include "rtp/output.h"
+#include "rtp/formats/fields.h"
+#include "rtp/in/input.h"
+#include "rtp/out/output.h"
 #include "show/setting.h"
 
 namespace framelock::interop {

@@ -17,9 +17,9 @@
 #include "interop/srt_unit.h"
 #include "interop/stalled_frames.h"
 #include "io/http_client.h"
-#include "rtp/media_clock.h"
-#include "rtp/packet.h"
-#include "show/secrets.h"
+#include "rtp/formats/media_clock.h"
+#include "rtp/formats/packet.h"
+#include "show/keys/secrets.h"
 #include "show/shows.h"
 
 namespace framelock::interop {

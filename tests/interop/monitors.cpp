@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "rtp/packet.h"
+#include "rtp/formats/packet.h"
 #include "show/setting.h"
 #include "wire/id.h"
 

@@ -14,7 +14,7 @@
 #include "interop/patch.h"
 #include "interop/stalled_frames.h"
 #include "io/http_client.h"
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 #include "show/setting.h"
 #include "show/shows.h"
 

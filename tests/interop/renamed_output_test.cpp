@@ -2,8 +2,8 @@
 #include <set>
 
 #include "interop/patch.h"
-#include "rtp/egress.h"
-#include "rtp/output.h"
+#include "rtp/out/egress.h"
+#include "rtp/out/output.h"
 #include "show/shows.h"
 #include "support/command.h"
 

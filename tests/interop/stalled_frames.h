@@ -6,7 +6,7 @@
 
 #include "drill/faults/fault_layer.h"
 #include "drill/run/stall_watch.h"
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
 #include "time/rate.h"
 
 namespace framelock::interop {

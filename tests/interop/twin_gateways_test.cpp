@@ -8,9 +8,9 @@
 #include "interop/patch.h"
 #include "interop/stalled_frames.h"
 #include "io/child.h"
-#include "rtp/input.h"
+#include "rtp/in/input.h"
 #include "rtp/streams.h"
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 #include "show/show_file.h"
 
 namespace framelock::interop {

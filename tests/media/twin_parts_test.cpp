@@ -91,7 +91,8 @@ RC_GTEST_PROP(TwinParts, OutliveAnyOneFailureHoweverEachJudgesThePathsAndWhether
     for (std::uint32_t index = 0; slices && index < kFullRate.symbols; ++index) {
       for (const Lane& lane : lanes_for_slice(route, turn, index / 32)) sent.emplace_back(part, lane, index);
     }
-    for (const RowShare& share : (slices ? parity_after_slices : allot_rows)(route, kFullRate, turn)) {
+    for (const RowShare& share :
+         slices ? parity_after_slices(route, kFullRate, turn) : allot_rows(route, kFullRate, turn)) {
       for (const std::uint32_t index : kFullRate.indexes(share.rows))
         sent.emplace_back(part, share.lane, index);
     }

@@ -1,7 +1,7 @@
 #include "migration/notes.h"
 #include "nmos/plant.h"
+#include "show/changes/version.h"
 #include "show/shows.h"
-#include "show/version.h"
 #include "support/command.h"
 #include "wire/codec.h"
 

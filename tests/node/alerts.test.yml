@@ -35,3 +35,18 @@ tests:
           - { labels: '{alertname="FramelockAlarm"}', value: 1 }
           - { labels: '{alertname="FramelockPathLossy"}', value: 1 }
           - { labels: '{alertname="FramelockClockUncertain"}', value: 1 }
+  # A production that is rigging, and a venue that no live one uses, page nobody.
+  - interval: 1m
+    input_series:
+      - series: framelock_output_frames_total{instance="rx",output="red-1/out1",kind="marked"}
+        values: 0 50 100 100 100
+      - series: framelock_muted{instance="rx",output="red-1/out1"}
+        values: 1 1 1 1 1
+      - series: framelock_path_loss_ratio{instance="r1",path="1",peer="v2"}
+        values: 1 1 1 1 1
+      - series: framelock_muted{instance="r1",peer="v2"}
+        values: 1 1 1 1 1
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 4m
+        exp_samples: []

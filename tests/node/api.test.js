@@ -17,10 +17,14 @@ function assertFits(reference, value) {
 
 class CheckedShow extends Show {
   /** @type {Show["call"]} */
-  async call(target, body, token) {
-    const response = await super.call(target, body, token);
-    const [path] = target.split("?");
-    const operation = description.paths[path][body === undefined ? "get" : "post"];
+  async call(target, body, token, more) {
+    const response = await super.call(target, body, token, more);
+    const path = target
+      .split("?")[0]
+      .replace(/(?<=\/productions\/)[^/]+/, "{name}")
+      .replace(/(?<=\/tokens\/)[^/]+/, "{operator}");
+    const operation =
+      description.paths[path][more?.method?.toLowerCase() ?? (body === undefined ? "get" : "post")];
     const described =
       operation.responses[response.status] ?? operation.responses[`${response.status}`[0] + "XX"];
     const { schema } = (described.$ref ? description.components.responses.Error : described).content[
@@ -48,13 +52,16 @@ const show = new CheckedShow();
 const sockets = [];
 const frameNow = async () => Number((await show.call("/v1/outputs")).body.frame);
 
+const teamKey = show.succeed("production", "new-key", "red.key");
+
 /** @param {number} cameras */
 function writeShow(cameras) {
   const sound = `sound = { format = "L24/48000/2" }`;
   return show.write({
     venues: { v1: `camera = { name = "cam{1}", count = ${cameras}, ${sound} }` },
     productions: `[[production]]\nname = "world"\noutputs = 3\n[[production]]\nname = "news"\noutputs = 1\n${sound}
-      salvo = { name = "Open", cuts = { output = "out1", camera = "v1/cam4", sound = "follow" } }`,
+      salvo = { name = "Open", cuts = { output = "out1", camera = "v1/cam4", sound = "follow" } }
+      [[team]]\nname = "red"\n${teamKey}\nvenues = ["v1"]`,
   });
 }
 
@@ -301,6 +308,15 @@ describe("the desk's API", () => {
     assert.equal((await show.call("/v1/versions", unsigned, operator)).status, 403);
   });
 
+  test("it carries a backup's question to a router, for a supervisor of the whole show alone", async () => {
+    // In Protobuf, the id of london/r1, and a survey. Its answer has the tokens' names.
+    const survey = new Blob([Buffer.from("08ebf5cca1071a020a00", "hex")]);
+    const operator = await show.admit("bruno", "--production", "*");
+    await eventually(async () => (await show.call("/v1/backup", survey)).body.includes("bruno"));
+    assert.equal((await show.call("/v1/backup", survey, operator)).status, 403);
+    assert.equal((await show.call("/v1/backup", "not a question")).status, 400);
+  });
+
   test("a retry is no mistake, though a reload has removed the camera that it names", async () => {
     const { events } = await show.open("/v1/events");
     const name = { sender: "late", sequence: 1, pressed_frame: await frameNow() };
@@ -376,6 +392,41 @@ describe("the desk's API", () => {
     assert.deepEqual([two, none], [["link_up", "view_live"], []]);
   });
 
+  test("a team books, changes and ends a production, each time by its revision", async () => {
+    const key = fs.readFileSync(`${show.folder}/red.key`, "utf8").trim();
+    const path = "/v1/productions/red-ma%CC%81laga";
+    /** @param {string} method @param {object} [body] @param {unknown} [revision] */
+    const send = (method, body, revision, target = path) =>
+      show.call(target, body, key, { method, headers: revision ? { "if-match": `"${revision}"` } : {} });
+    const settings = { outputs: 1 };
+    assert.equal((await show.call(path, { settings }, show.token, { method: "PUT" })).status, 403);
+    const booked = (await send("PUT", { settings })).body;
+    assert.deepEqual([booked.name, booked.state], ["red-m\u00e1laga", "booked"]);
+    for (const [status, body, revision] of /** @type {const} */ ([
+      [428, { settings }, undefined],
+      [412, { settings }, booked.revision - 1],
+      [400, { settings }, "one"],
+      [400, { state: "lvie" }, booked.revision],
+      [400, { setings: settings }, booked.revision],
+      [400, { settings: { outputs: 0 } }, booked.revision],
+      [409, { state: "live", settings: { outputs: 17 } }, booked.revision],
+      [413, { settings: { label: "a".repeat(20_000) } }, booked.revision],
+    ]))
+      assert.equal((await send("PATCH", body, revision)).status, status, JSON.stringify(body).slice(0, 80));
+    assert.equal((await send("GET", undefined, undefined, "/v1/productions/red-%ff")).status, 400);
+    assert.deepEqual((await send("GET")).body, booked);
+
+    const { token } = (await send("POST", { operator: "anna" }, booked.revision, `${path}/tokens`)).body;
+    assert.deepEqual((await show.call("/v1/productions", undefined, token)).body.productions.length, 1);
+    const { revision } = (await send("DELETE", undefined, undefined, `${path}/tokens/anna`)).body;
+    assert.equal((await show.call("/v1/productions", undefined, token)).status, 401);
+    assert.equal((await send("DELETE", undefined, revision)).body.state, "ended");
+    assert.deepEqual(
+      (await send("GET", undefined, undefined, `${path}?revision=${booked.revision}`)).body,
+      booked,
+    );
+  });
+
   test("with its routers gone, nothing passes for live, and status names them", async () => {
     assert.equal((await show.call("/v1/starts", { production: "world" })).status, 202);
     const { events } = await show.open("/v1/events?production=world");
@@ -423,7 +474,7 @@ describe("the desk's API", () => {
     );
     assert.deepEqual(exercised, new Set(Object.keys(description.paths)));
     const routes = fs
-      .readFileSync(`${ROOT}/src/desk/api/api.cpp`, "utf8")
+      .readFileSync(`${ROOT}/src/roles/desk/api/api.cpp`, "utf8")
       .matchAll(/\{"[A-Z]+", "(\/[^"]+)"/g);
     assert.deepEqual(new Set([...routes].map(([, path]) => path)), exercised);
   });

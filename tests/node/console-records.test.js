@@ -219,6 +219,12 @@ test("the seats say which routers are silent, and which may be switched off", as
   }
 });
 
+test("each machine and line shows what it uses", async () => {
+  const tab = await open("engineer");
+  await tab.says("#machines tr", /^london\/r1\d+\.\d of [\d.]+ of [\d.]+$/);
+  await tab.says("#lines tr", /^london1\d+/);
+});
+
 test("a booking that fell due while the routers were down is not listed as a cut", async () => {
   const [gallery, engineer] = [await open(), await open("engineer")];
   const frame = (await frameNow()) + 500;

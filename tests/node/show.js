@@ -196,13 +196,14 @@ export class Show {
    * A GET, or a POST if it has a body.
    * @param {string} target
    * @param {object | string} [body]
+   * @param {{method?: string, headers?: object}} [more]
    * @returns {Promise<{status: number, type: string, body: any}>}
    */
-  async call(target, body, token = this.token) {
+  async call(target, body, token = this.token, more = {}) {
     const request = fetch(this.url + target, {
-      method: body === undefined ? "GET" : "POST",
-      headers: token ? { authorization: `Bearer ${token}` } : {},
-      body: typeof body === "object" ? JSON.stringify(body) : body,
+      method: more.method ?? (body === undefined ? "GET" : "POST"),
+      headers: { ...(token && { authorization: `Bearer ${token}` }), ...more.headers },
+      body: typeof body === "object" && !(body instanceof Blob) ? JSON.stringify(body) : body,
     });
     const response = await waitFor(`the answer to ${target}`, request);
     const [type] = String(response.headers.get("content-type")).split(";");

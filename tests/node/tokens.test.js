@@ -39,7 +39,10 @@ describe("a token for one production", () => {
   test("reads its own on every route, and no word of the others", async () => {
     const { paths } = (await show.call("/openapi.json")).body;
     assert.equal((await show.call("/v1/version", undefined, nina)).status, 403);
-    const nameless = ["/v1/clock", "/v1/history", "/v1/version"];
+    const listed = (await show.call("/v1/productions", undefined, nina)).body.productions;
+    assert.deepEqual(listed, [{ name: "news", state: "live", team: null, revision: null }]);
+    assert.equal((await show.call("/v1/productions/world", undefined, nina)).status, 404);
+    const nameless = ["/v1/clock", "/v1/history", "/v1/version", "/v1/productions", "/v1/productions/{name}"];
     const routes = Object.keys(paths).filter(
       (path) => path.startsWith("/v1/") && !nameless.includes(path) && paths[path].get?.responses[200],
     );

@@ -1,12 +1,10 @@
 // What `check` tells an engineer to order.
-#include <gtest/gtest-spi.h>
-
 #include "plan/findings.h"
 #include "plan/machines.h"
 #include "plan/needs.h"
 #include "plan/needs_json.h"
 #include "plan/peak_bandwidth.h"
-#include "show/load.h"
+#include "show/placing/load.h"
 #include "show/shows.h"
 #include "wire/port.h"
 
@@ -112,6 +110,18 @@ TEST(Capacity, ASitesOwnLineIsSharedByAllThatItSends) {
   EXPECT_THAT(with_link("between = [\"v1\", \"london\"]\ncapacity_mbps = 500").mistakes, IsEmpty());
 }
 
+TEST(Capacity, ABackupNeedsNoneUntilTheOtherPathsAreDown) {
+  const std::string thin = "between = [\"v1\", \"*\"]\ncapacity_mbps = 12\nbackup = true\npaths = ";
+  EXPECT_THAT(with_link(thin + "4").mistakes, IsEmpty());
+  EXPECT_THAT(with_link(thin + "4").warnings, IsEmpty());
+  EXPECT_THAT(with_link(thin + "[2, 3, 4]").mistakes, IsEmpty());
+  EXPECT_THAT(with_link(thin + "[2, 3, 4]").warnings, Contains(HasSubstr("needs 0 on a usual day")));
+  EXPECT_THAT(refusal([&] { with_link(thin + "[1, 2, 3, 4]"); }),
+              HasSubstr("a backup of every path from v1"));
+  EXPECT_THAT(refusal([&] { with_link("between = [\"v1\", \"v2\"]\npaths = 1\nbackup = true"); }),
+              HasSubstr("between a venue and a hub"));
+}
+
 TEST(Capacity, NamesTheCauseOfEachMistake) {
   const auto refusal_of = [](const std::string& keys) { return refusal([&] { with_link(keys); }); };
   EXPECT_THAT(refusal_of("between = [\"v1\", \"v2\"]\ncapacity_mbps = 1"),
@@ -192,12 +202,12 @@ TEST(Machines, GrowWithTheirWork) {
 }
 
 /// Such a router was measured at a quarter of a core (journal/world-saturday.md). One more is for control.
-TEST(Machines, KnownBugARouterOfTwelveCarriedCamerasIsAdvisedTwoCores) {
+TEST(Machines, ARouterOfTwelveCarriedCamerasIsAdvisedTwoCores) {
   const ShowPtr show = parse_show(replaced(replaced(small_show(), venue_text(1, 4), venue_text(1, 8)),
                                            "outputs = 3", "outputs = 3\ncarry = \"all\""));
   ASSERT_EQ(show->cameras.size(), 12);
   const int cores = estimate_machines(*show, traffic_range(*show)).at(id_of("london/r1")).usual_cores;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cores, 2), "cores");
+  EXPECT_LE(cores, 2);
 }
 
 TEST(SpareRouter, IsSizedForTheWorkOfOneThatItCouldReplace) {

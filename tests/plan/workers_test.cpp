@@ -1,7 +1,7 @@
 #include "plan/findings.h"
+#include "show/changes/version.h"
+#include "show/placing/worker_shortage.h"
 #include "show/shows.h"
-#include "show/version.h"
-#include "show/worker_shortage.h"
 
 namespace framelock {
 namespace {

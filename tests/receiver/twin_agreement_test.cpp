@@ -85,6 +85,25 @@ TEST_F(Twins, OneThatLacksAPictureLeavesItToTheOther) {
   EXPECT_EQ(jumps, 0);
 }
 
+TEST_F(Twins, APictureThatNoReplicaSentIsPlayedOnlyIfBothHaveIt) {
+  const TwinAgreement::Copy unvouched{.content = 1, .is_unvouched = true};
+  const auto next = [&](std::array<TwinAgreement::Copy, 2> copies, std::array<bool, 2> hears_twin) {
+    ++frame;
+    for (int side = 0; side < 2; ++side) {
+      for (const std::size_t replica : {0U, 1U}) twins[side].hear_replica(replica, {frame, 0, 1004});
+      twins[side].promise(frame, copies[side]);
+    }
+    for (int side = 0; side < 2; ++side) {
+      if (hears_twin[side]) twins[side].hear_twin(twins[1 - side].note(frame));
+    }
+    return std::array{twins[0].decide(frame, copies[0]), twins[1].decide(frame, copies[1])};
+  };
+  EXPECT_NE(next({unvouched, {}}, {false, false})[0], kPicture);
+  EXPECT_EQ(next({unvouched, unvouched}, {true, true}), (std::array{kPicture, kPicture}));
+  EXPECT_EQ(next({unvouched, unvouched}, {true, false}), (std::array{kPicture, kUnknown}));
+  EXPECT_EQ(next({}, {false, false})[1], kUnknown) << "it would repeat an older picture than the other";
+}
+
 TEST_F(Twins, BothRepeatWhatBothLack) {
   EXPECT_EQ(play("P--Pm", "P-mPm"), "PrrPr PrrPr");
   EXPECT_EQ(jumps, 0);

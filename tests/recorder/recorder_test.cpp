@@ -3,8 +3,8 @@
 #include <csignal>
 
 #include "recorder/folder.h"
-#include "rtp/black.h"
-#include "rtp/media_clock.h"
+#include "rtp/formats/black.h"
+#include "rtp/formats/media_clock.h"
 #include "show/shows.h"
 #include "show/sources.h"
 #include "sidecar/jobs.h"

@@ -5,7 +5,7 @@
 
 #include "drill/file/drill_file.h"
 #include "drill/plan/staging.h"
-#include "show/placement.h"
+#include "show/placing/placement.h"
 
 namespace framelock {
 namespace {

@@ -1,4 +1,4 @@
-#include "rtp/destination.h"
+#include "rtp/out/destination.h"
 
 #include <gmock/gmock.h>
 

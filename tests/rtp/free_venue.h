@@ -8,10 +8,10 @@
 #include <set>
 
 #include "media/twin_news_repeat.h"
-#include "rtp/ancillary.h"
-#include "rtp/media_clock.h"
+#include "rtp/formats/ancillary.h"
+#include "rtp/formats/media_clock.h"
 #include "rtp/venue.h"
-#include "venue/twin_streams.h"
+#include "venue/twins/twin_streams.h"
 
 namespace framelock::rtp {
 

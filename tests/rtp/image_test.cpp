@@ -1,9 +1,9 @@
-#include "rtp/image.h"
+#include "rtp/formats/image.h"
 
 #include <gmock/gmock.h>
 
-#include "rtp/packet.h"
-#include "rtp/payload.h"
+#include "rtp/formats/packet.h"
+#include "rtp/formats/payload.h"
 #include "wire/id.h"
 
 namespace framelock::rtp {

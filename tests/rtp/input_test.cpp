@@ -1,9 +1,9 @@
-#include "rtp/input.h"
+#include "rtp/in/input.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
 #include "rtp/venue.h"
 
 namespace framelock::rtp {

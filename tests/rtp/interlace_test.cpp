@@ -2,10 +2,10 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "rtp/black.h"
-#include "rtp/fields.h"
-#include "rtp/image.h"
-#include "rtp/media_clock.h"
+#include "rtp/formats/black.h"
+#include "rtp/formats/fields.h"
+#include "rtp/formats/image.h"
+#include "rtp/formats/media_clock.h"
 #include "rtp/venue.h"
 
 namespace framelock::rtp {

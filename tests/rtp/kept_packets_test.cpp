@@ -3,7 +3,7 @@
 #include <rapidcheck/gtest.h>
 #include <xxhash.h>
 
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
 #include "rtp/venue.h"
 
 namespace framelock::rtp {

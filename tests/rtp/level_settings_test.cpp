@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "rtp/sdp.h"
+#include "rtp/formats/sdp.h"
 #include "rtp/sockets.h"
 #include "show/shows.h"
 

@@ -4,9 +4,9 @@
 
 #include "media/essence.h"
 #include "media/grain.h"
-#include "rtp/ancillary.h"
-#include "rtp/data_feed.h"
-#include "rtp/level_output.h"
+#include "rtp/formats/ancillary.h"
+#include "rtp/in/data_feed.h"
+#include "rtp/out/level_output.h"
 #include "rtp/sounds.h"
 
 namespace framelock::rtp {

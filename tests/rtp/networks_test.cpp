@@ -1,5 +1,5 @@
-#include "rtp/ingest.h"
-#include "rtp/sdp.h"
+#include "rtp/formats/sdp.h"
+#include "rtp/in/ingest.h"
 #include "rtp/sockets.h"
 #include "show/shows.h"
 #include "support/command.h"

@@ -1,4 +1,4 @@
-#include "rtp/numberer.h"
+#include "rtp/in/numberer.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -6,9 +6,9 @@
 
 #include <random>
 
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
 #include "rtp/streams.h"
-#include "venue/twin_stream.h"
+#include "venue/twins/twin_stream.h"
 
 namespace framelock::rtp {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "rtp/holders.h"
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
+#include "rtp/in/holders.h"
 #include "rtp/venue.h"
 #include "support/scratch.h"
 

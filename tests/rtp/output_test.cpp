@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <rapidcheck/gtest.h>
 
-#include "rtp/black.h"
-#include "rtp/jpeg_xs_picture.h"
+#include "rtp/formats/black.h"
+#include "rtp/formats/jpeg_xs_picture.h"
 #include "rtp/streams.h"
 #include "wire/id.h"
 

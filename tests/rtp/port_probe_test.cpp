@@ -1,4 +1,4 @@
-#include "rtp/port_probe.h"
+#include "rtp/in/port_probe.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>

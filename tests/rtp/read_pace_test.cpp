@@ -1,4 +1,4 @@
-#include "rtp/read_pace.h"
+#include "rtp/in/read_pace.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "rtp/sender_lock.h"
+#include "rtp/in/sender_lock.h"
 
 #include <gtest/gtest.h>
 

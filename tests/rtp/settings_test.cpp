@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "rtp/sdp.h"
+#include "rtp/formats/sdp.h"
 #include "show/shows.h"
 
 namespace framelock::rtp {

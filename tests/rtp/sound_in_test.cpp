@@ -6,9 +6,9 @@
 #include <set>
 
 #include "media/essence.h"
-#include "rtp/resampler.h"
+#include "rtp/in/resampler.h"
 #include "rtp/sounds.h"
-#include "venue/twin_streams.h"
+#include "venue/twins/twin_streams.h"
 
 namespace framelock::rtp {
 namespace {

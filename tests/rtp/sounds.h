@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
 #include "rtp/venue.h"
 
 namespace framelock::rtp {

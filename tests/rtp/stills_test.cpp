@@ -1,10 +1,10 @@
 // Fallbacks in a show file, and the pictures that their stills become.
-#include "rtp/stills.h"
+#include "rtp/formats/stills.h"
 
 #include <gtest/gtest-spi.h>
 
-#include "rtp/black.h"
-#include "rtp/image.h"
+#include "rtp/formats/black.h"
+#include "rtp/formats/image.h"
 #include "show/shows.h"
 #include "support/scratch.h"
 

@@ -4,8 +4,8 @@
 #include <random>
 #include <utility>
 
-#include "rtp/jpeg_header.h"
-#include "rtp/output.h"
+#include "rtp/formats/jpeg_header.h"
+#include "rtp/out/output.h"
 
 namespace framelock::rtp {
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "rtp/black.h"
-#include "rtp/sdp.h"
+#include "rtp/formats/black.h"
+#include "rtp/formats/sdp.h"
 #include "rtp/streams.h"
 #include "show/shows.h"
 

@@ -1,8 +1,8 @@
 // A camera that sends each packet on two networks (ST 2022-7).
 #include <gmock/gmock.h>
 
-#include "rtp/leg_aligner.h"
-#include "rtp/media_clock.h"
+#include "rtp/formats/media_clock.h"
+#include "rtp/in/leg_aligner.h"
 #include "rtp/venue.h"
 #include "show/shows.h"
 

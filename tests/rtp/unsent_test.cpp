@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "rtp/egress.h"
+#include "rtp/out/egress.h"
 #include "rtp/sockets.h"
 #include "rtp/streams.h"
 #include "show/shows.h"

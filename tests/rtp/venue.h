@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "rtp/input.h"
+#include "rtp/in/input.h"
 #include "rtp/streams.h"
 
 namespace framelock::rtp {

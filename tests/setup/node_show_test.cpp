@@ -11,12 +11,12 @@
 #include "io/store.h"
 #include "migration/notes.h"
 #include "setup/founding.h"
-#include "show/change.h"
-#include "show/private_file.h"
-#include "show/secrets.h"
+#include "show/changes/change.h"
+#include "show/changes/version_mark.h"
+#include "show/keys/private_file.h"
+#include "show/keys/secrets.h"
 #include "show/setting.h"
 #include "show/shows.h"
-#include "show/version_mark.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
 
@@ -306,6 +306,14 @@ TEST_F(NewFolder, IsFoundedOnAMendedFileAfterARefusal) {
   edit(farther);
   start("london/r1");
   EXPECT_EQ(request.value().text, farther);
+}
+
+TEST_F(Folder, StopsForALaterProtocolAndDoesNotStartAgain) {
+  ++in_force.number;
+  in_force.file.protocol = this_release().newest + 1;
+  in_force.file.text += "[a_later_table]\n";
+  EXPECT_THAT(refusal([&] { node->take(in_force); }), HasSubstr("is too old"));
+  EXPECT_THAT(refusal([&] { start("v1"); }), HasSubstr("is too old"));
 }
 
 TEST_F(Folder, StartsOnItsLastVersionWhateverHasBecomeOfTheFile) {

@@ -9,7 +9,7 @@
 #include "io/descriptor.h"
 #include "setup/home.h"
 #include "setup/token_in.h"
-#include "show/show_key.h"
+#include "show/keys/show_key.h"
 #include "show/shows.h"
 #include "support/command.h"
 

@@ -4,7 +4,7 @@
 
 #include "setup/founding.h"
 #include "setup/token_in.h"
-#include "show/private_file.h"
+#include "show/keys/private_file.h"
 #include "show/shows.h"
 #include "support/command.h"
 

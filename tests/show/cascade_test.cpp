@@ -3,7 +3,7 @@
 #include "plan/findings.h"
 #include "plan/needs.h"
 #include "schedule/sound_levels.h"
-#include "show/reload.h"
+#include "show/changes/reload.h"
 #include "show/shows.h"
 
 namespace framelock {

@@ -1,11 +1,11 @@
-#include "show/edits.h"
+#include "show/changes/edits.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "show/changes/version_mark.h"
 #include "show/setting.h"
 #include "show/shows.h"
-#include "show/version_mark.h"
 #include "support/scratch.h"
 
 namespace framelock {

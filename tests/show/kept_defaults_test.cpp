@@ -1,10 +1,10 @@
 // One production's coming, going or settings move nothing of another's.
-#include "show/kept_defaults.h"
+#include "show/changes/kept_defaults.h"
 
-#include "show/placement.h"
-#include "show/reload.h"
+#include "show/changes/reload.h"
+#include "show/changes/version.h"
+#include "show/placing/placement.h"
 #include "show/shows.h"
-#include "show/version.h"
 #include "wire/codec.h"
 
 namespace framelock {

@@ -1,4 +1,4 @@
-#include "show/reload.h"
+#include "show/changes/reload.h"
 
 #include "show/shows.h"
 

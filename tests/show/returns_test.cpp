@@ -2,7 +2,7 @@
 #include "plan/bandwidth.h"
 #include "plan/needs.h"
 #include "plan/ports.h"
-#include "show/reload.h"
+#include "show/changes/reload.h"
 #include "show/shows.h"
 
 namespace framelock {

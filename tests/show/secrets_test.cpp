@@ -1,10 +1,10 @@
-#include "show/secrets.h"
+#include "show/keys/secrets.h"
 
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "show/private_file.h"
+#include "show/keys/private_file.h"
 #include "show/setting.h"
 #include "show/shows.h"
 #include "support/scratch.h"

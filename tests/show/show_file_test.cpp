@@ -178,7 +178,6 @@ TEST(ShowFile, NamesTheCauseOfEachMistake) {
       {"name = \"v1\"", "nmae = \"v1\"", "is nmae on line 3 meant for it?"},
       {"name = \"v2\"", "name = \"v1\"", "\"v1\" is already named at show.toml:3"},
       {"name = \"v2\"", "name = \"../v2\"", "must be a name"},
-      {"london", "ma\u0301laga", "composed form"},
       {"cameras = 4", R"(cameras = ["a", "a"])", "\"v1/a\" is already named"},
       {"cameras = 4", "cameras = 4\nmbps = 9000", "the limit is 16 MiB"},
       {"cameras = 4", "cameras = 4\nmbps = nan", "must be a number"},

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "show/reload.h"
+#include "show/changes/reload.h"
 #include "shows.h"
 
 namespace framelock {

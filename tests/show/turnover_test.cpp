@@ -1,5 +1,5 @@
+#include "show/changes/version.h"
 #include "show/shows.h"
-#include "show/version.h"
 #include "wire/codec.h"
 
 namespace framelock {

@@ -1,7 +1,7 @@
 // Changes that would cost a picture, a booking or a breakaway, though they remove nothing by name.
 
+#include "show/changes/reload.h"
 #include "show/output_shape.h"
-#include "show/reload.h"
 #include "show/shows.h"
 
 namespace framelock {

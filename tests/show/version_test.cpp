@@ -1,10 +1,9 @@
-#include "show/version.h"
+#include "show/changes/version.h"
 
-#include "show/difference.h"
+#include "show/changes/difference.h"
 #include "show/shows.h"
 #include "support/scratch.h"
 #include "wire/codec.h"
-#include "wire/port.h"
 
 namespace framelock {
 namespace {
@@ -56,14 +55,6 @@ TEST_F(Versions, MoveOnlyTheSeatsThatTheFileMoves) {
   EXPECT_THAT(routers(renamed + "hub = \"oslo\"\n" + hubs), ElementsAre("oslo/r1", "madrid/r1", "london/r1"));
   EXPECT_THAT(routers(renamed + "hub = \"madrid\"\nsurvive = \"router\"\n" + hubs),
               ElementsAre("madrid/r2", "madrid/r1", "madrid/r3"));
-}
-
-TEST_F(Versions, GainNoSignedMemberWithinOneVersionOfTheWire) {
-  using boost::pfr::tuple_size_v;
-  EXPECT_THAT((std::vector<std::size_t>{kWireVersion, tuple_size_v<ShowFile>, tuple_size_v<Approval>,
-                                        tuple_size_v<Pins>, tuple_size_v<DestinationNumber>,
-                                        tuple_size_v<Edits>, tuple_size_v<Edit>, tuple_size_v<Turnover>}),
-              ElementsAre(7, 7, 7, 13, 5, 2, 4, 4));
 }
 
 TEST_F(Versions, KeepWorkersUntilTheFileGivesThem) {

@@ -1,11 +1,11 @@
-#include "show/worker_placement.h"
+#include "show/placing/worker_placement.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include <set>
 
-#include "show/load.h"
+#include "show/placing/load.h"
 #include "show/shows.h"
 
 namespace framelock {

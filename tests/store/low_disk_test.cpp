@@ -4,7 +4,7 @@
 #include <sys/mount.h>
 
 #include "io/store_file.h"
-#include "show/private_file.h"
+#include "show/keys/private_file.h"
 #include "support/scratch.h"
 
 namespace framelock {

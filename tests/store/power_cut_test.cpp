@@ -6,7 +6,7 @@
 #include "access/page_sync.h"
 #include "io/store.h"
 #include "show/input_error.h"
-#include "show/private_file.h"
+#include "show/keys/private_file.h"
 #include "show/setting.h"
 #include "store/volatile_disk.h"
 #include "support/as_run.h"

@@ -1,8 +1,8 @@
 // Twin gateways that start together, and get the show's time at moments of the test's choosing.
 #include <gtest/gtest.h>
 
-#include "venue/twin_streams.h"
-#include "venue/twin_watch.h"
+#include "venue/twins/twin_streams.h"
+#include "venue/twins/twin_watch.h"
 
 namespace framelock {
 namespace {

@@ -8,9 +8,9 @@
 #include <random>
 #include <set>
 
-#include "rtp/numberer.h"
+#include "rtp/in/numberer.h"
 #include "rtp/streams.h"
-#include "venue/twin_streams.h"
+#include "venue/twins/twin_streams.h"
 
 namespace framelock {
 namespace {

@@ -1,4 +1,4 @@
-#include "venue/twin_watch.h"
+#include "venue/twins/twin_watch.h"
 
 #include <gtest/gtest.h>
 

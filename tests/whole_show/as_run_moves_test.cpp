@@ -1,6 +1,6 @@
 // The as-run log of productions that move, leave the show or are ordered elsewhere.
 #include "changes.h"
-#include "show/seats.h"
+#include "show/placing/seats.h"
 
 namespace framelock::sim {
 namespace {

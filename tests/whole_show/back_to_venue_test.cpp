@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "desk/desk.h"
+#include "desk/mixers.h"
 #include "drill/file/drill_file.h"
 #include "link/rig.h"
 #include "media/keepalive.h"
@@ -11,6 +12,7 @@
 #include "show/setting.h"
 #include "sim/show/founding.h"
 #include "sim/show/play.h"
+#include "tally/tsl.h"
 #include "tally/venue_share.h"
 #include "venue/venue.h"
 
@@ -86,7 +88,8 @@ class BackToTheVenue : public testing::Test, public Rig {
  protected:
   explicit BackToTheVenue(std::string_view gateways = kOneGateway, const LinkSettings& links = kRough,
                           std::string_view more = {})
-      : Rig(show_text(gateways) + std::string(more), links) {
+      : BackToTheVenue(links, show_text(gateways) + std::string(more)) {}
+  BackToTheVenue(const LinkSettings& links, const std::string& text) : Rig(text, links) {
     spdlog::set_level(spdlog::level::off);
     for (Machine& each : world.machines()) {
       const NodeConfig& config = each.config();
@@ -253,6 +256,39 @@ TEST_F(BackToTheVenue, TallyCountsOnlyWhatIsOnAirAndFollowsPreviewsAndTakes) {
   EXPECT_EQ(panel.changes, 4);
 }
 
+struct BackOverTwoOfFourPaths : BackToTheVenue {
+  BackOverTwoOfFourPaths() : BackToTheVenue(std::string(kTwinGateways) + "\npaths = 2") {}
+};
+
+TEST_F(BackOverTwoOfFourPaths, ComeEveryFrameAndLampAndNoAlarmOfTheOtherTwo) {
+  press(Take{to("v1/cam3")});
+  EXPECT_EQ(lamps_after(10s), "--R-");
+  for (const auto& [name, monitor] : monitors) {
+    EXPECT_THAT(monitor.repeats, IsEmpty()) << name;
+    EXPECT_GE(monitor.frames.at(id_of("world/out1")), 1000) << name;
+  }
+  for (const char* node : {"v1/g1", "v1/receiver", "london/r1"}) EXPECT_EQ(alarms(node, "path_down"), "");
+}
+
+struct BackToTwoGroups : BackToTheVenue {
+  BackToTwoGroups()
+      : BackToTheVenue(std::string(kOneGateway) + R"(
+            group = { name = "east", bind = "10.1.1.3:7000" }
+            camera = { name = ["cam2", "cam3"], group = "east" })") {}
+};
+
+TEST_F(BackToTwoGroups, EachWorksTheLampsOfItsOwnCameras) {
+  EXPECT_EQ(panel.lamps, "R---");
+  press(Preview{to("v1/cam2")});
+  EXPECT_EQ(lamps_after(3s), "RG--");
+  press(Take{to("v1/cam3")});
+  EXPECT_EQ(lamps_after(3s), "-GR-");
+  EXPECT_EQ(panel.changes, 3);
+  machine("v1").kill();
+  press(Take{to("v1/cam2")});
+  EXPECT_EQ(lamps_after(3s).substr(1, 2), "R-");
+}
+
 TEST_F(BackToTheVenue, ABookedCameraIsRedFromItsFirstFrameAndTheOldOneUntilItsLastHasLeft) {
   const FrameNumber frame = show->rate.frame_at(world.now() + 3s);
   press(Take{to("v1/cam2"), frame, frame});
@@ -307,6 +343,52 @@ TEST_F(BackToTheVenue, AGatewayIsToldOnlyOfItsOwnSourcesAndOnlyIfTheFileSaysSo) 
               ElementsAre(Routing{{id_of("world/out1"), {{{0, {id_of("v1/cam1")}}}}},
                                   {id_of("world/out1/sound1"), {{{0, {id_of("v1/cam1/sound")}}}}}}));
   EXPECT_THAT(reports_at("v2"), IsEmpty());
+}
+
+/// It takes `world/out1` as its input 1, and `world/iso` as its input 2.
+class BackFromAMixer : public BackToTheVenue {
+ protected:
+  BackFromAMixer()
+      : BackToTheVenue(
+            kRough,
+            replaced(
+                replaced(show_text(kOneGateway), R"("v1/cam4")", R"("v1/cam4", on_air = true)"), "101:7000\"",
+                R"(101:7000", mixer = { listen = "10.2.1.101:8901", accept = "10.2.1.40", inputs = [{ display = 1, output = "world/out1" }, { display = 2, output = "world/iso" }] })")) {
+  }
+
+  std::string lamps_after_mixer_says(std::size_t display, Lamp lamp, std::string_view from = "10.2.1.40") {
+    auto& desk = dynamic_cast<Desk&>(*machine("london/desk").node());
+    desk.post([&](MonoTime now) {
+      desk.mixers().on_datagram(now, desk.self().api.mixers.at(0).listen,
+                                Address::parse_ip(std::string(from)).value(),
+                                tsl_display(display, lamp, "input"));
+    });
+    return lamps_after(100ms);
+  }
+};
+
+TEST_F(BackFromAMixer, ACameraIsRedOnlyWhileTheMixerHasItsOutputOnAir) {
+  EXPECT_EQ(panel.lamps, "----");
+  EXPECT_NE(alarms("london/desk", "mixer_silent"), "");
+  EXPECT_EQ(lamps_after_mixer_says(2, Lamp::kRed), "---R");
+  EXPECT_EQ(lamps_after_mixer_says(1, Lamp::kGreen), "G--R");
+  EXPECT_EQ(alarms("london/desk", "mixer_silent"), "");
+  press(Take{to("v1/cam2")});
+  EXPECT_EQ(lamps_after(3s), "-G-R");
+  EXPECT_EQ(lamps_after_mixer_says(kEveryTslDisplay, Lamp::kOff), "----");
+}
+
+TEST_F(BackFromAMixer, OtherSendersAndOtherDisplaysLightNothing) {
+  EXPECT_EQ(lamps_after_mixer_says(1, Lamp::kRed, "10.2.1.41"), "----");
+  EXPECT_EQ(lamps_after_mixer_says(3, Lamp::kRed), "----");
+}
+
+TEST_F(BackFromAMixer, ItsLampsOutliveARouterAndGoDarkWithoutTheDesk) {
+  EXPECT_EQ(lamps_after_mixer_says(1, Lamp::kRed), "R---");
+  machine("london/r1").kill();
+  EXPECT_EQ(lamps_after(3s), "R---");
+  machine("london/desk").kill();
+  EXPECT_EQ(lamps_after(kTallyLife + 100ms), "----");
 }
 
 class BackFromACascade : public BackToTheVenue {

@@ -99,7 +99,7 @@ TEST(KnownBug, ARoutersDeathCostsNoFrameWhereNoCoreIsSpare) {
       {.standing = R"(do = "slow_threads", node = "a", extra_us = 145)", .fault = R"(do = "kill")"});
 }
 
-TEST(KnownBug, ATwinGatewayAndARouterMayStopAtOnceThoughTheDelayHasNoTimeForAResend) {
+TEST(TwinCover, ATwinGatewayAndARouterMayStopAtOnceThoughTheDelayHasNoTimeForAResend) {
   spdlog::set_level(spdlog::level::off);
   const auto repeats = [](std::string_view stopped, int delay_ms) {
     return play(drill::parse_drill(fmt::format(R"(
@@ -116,7 +116,7 @@ TEST(KnownBug, ATwinGatewayAndARouterMayStopAtOnceThoughTheDelayHasNoTimeForARes
   };
   ASSERT_EQ(repeats(R"("v1/g1")", 75) + repeats(R"("a/r3")", 75), 0);
   ASSERT_EQ(repeats(R"("v1/g1", "a/r3")", 200), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats(R"("v1/g1", "a/r3")", 75), 0), "repeats");
+  EXPECT_EQ(repeats(R"("v1/g1", "a/r3")", 75), 0);
 }
 
 /// The other hub's replica feeds it.

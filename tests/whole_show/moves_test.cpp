@@ -3,7 +3,7 @@
 
 #include "changes.h"
 #include "node/seatings.h"
-#include "show/seats.h"
+#include "show/placing/seats.h"
 
 namespace framelock::sim {
 namespace {

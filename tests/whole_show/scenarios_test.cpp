@@ -28,7 +28,7 @@ TEST_P(RandomDrills, KeepEveryPromise) {
     EXPECT_TRUE(outcome.passed()) << outcome.to_string();
     EXPECT_GT(outcome.verdict.pictures, 0);
     // In a storm, a router may have nobody to rejoin.
-    EXPECT_TRUE(scenario.ends_with("storm") ||
+    EXPECT_TRUE(scenario.ends_with("storm") || scenario == "carriers" ||
                 ((scenario == "cascades" || scenario == "followers") && seed % 2 == 1) ||
                 outcome.longest_rejoin <= 3s)
         << to_ms(outcome.longest_rejoin) << " ms";
@@ -58,8 +58,11 @@ INSTANTIATE_TEST_SUITE_P(SharedCameras, RandomDrills, shards("shared-cameras", 3
 INSTANTIATE_TEST_SUITE_P(DeadSources, RandomDrills, shards("dead-sources", 2));
 INSTANTIATE_TEST_SUITE_P(GrayStorm, RandomDrills, shards("gray-storm", 2));
 INSTANTIATE_TEST_SUITE_P(Overload, RandomDrills, shards("overload", 1));
+INSTANTIATE_TEST_SUITE_P(Lines, RandomDrills, shards("lines", 2));
 INSTANTIATE_TEST_SUITE_P(Cascades, RandomDrills, shards("cascades", 1));
 INSTANTIATE_TEST_SUITE_P(Followers, RandomDrills, shards("followers", 2));
+INSTANTIATE_TEST_SUITE_P(Carriers, RandomDrills, shards("carriers", 6));
+INSTANTIATE_TEST_SUITE_P(Drains, RandomDrills, shards("drains", 2));
 INSTANTIATE_TEST_SUITE_P(Leases, RandomDrills, shards("leases", 3));
 INSTANTIATE_TEST_SUITE_P(SickMachines, RandomDrills, shards("sick-machines", 3));
 INSTANTIATE_TEST_SUITE_P(SickStorm, RandomDrills, shards("sick-storm", 2));

@@ -6,7 +6,7 @@
 #include "drill/file/dice.h"
 #include "drill/file/drill_file.h"
 #include "media/synthetic.h"
-#include "rtp/input.h"
+#include "rtp/in/input.h"
 #include "rtp/streams.h"
 #include "sim/show/play.h"
 #include "sim/show/sim_cluster.h"

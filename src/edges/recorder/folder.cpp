@@ -1,0 +1,103 @@
+#include "recorder/folder.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "hand_off/coding.h"
+#include "show/keys/private_file.h"
+#include "time/timecode.h"
+
+namespace framelock::recorder {
+
+void Folder::write(FrameNumber number, const hand_off::Frame& frame) try {
+  const Buffer coding_before = std::exchange(coding_, coding_of(streams_, frame));
+  if (file_ && (number != next_ || coding_ != coding_before || turn_of(number) != turn_of(first_))) finish();
+  if (!file_) begin(number);
+  const Bytes bytes = container_->add(frame, size_);
+  write_at(size_, bytes);
+  size_ += bytes.size();
+  next_ = number + 1;
+} catch (const std::runtime_error&) {
+  abandon();
+  throw;
+}
+
+void Folder::sync() try {
+  if (!file_) return;
+  save_header();
+  // Otherwise it would push all else out of the machine's memory.
+  posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  check_room();
+} catch (const std::runtime_error&) {
+  abandon();
+  throw;
+}
+
+/// Every recorder with that length begins its files on the same frames, at round times of UTC.
+std::int64_t Folder::turn_of(FrameNumber number) const {
+  return (streams_.rate.capture(number).time_since_epoch() - tai_ahead_of_utc()) / settings_.file_length;
+}
+
+void Folder::check_room() {
+  free_bytes_ = static_cast<double>(std::filesystem::space(settings_.path).available);
+  if (free_bytes_ < settings_.keep_free_gb * 1e9) {
+    throw std::runtime_error(fmt::format("the disk of {} is full, but for the {:g} GB of `keep_free_gb`",
+                                         settings_.path.string(), settings_.keep_free_gb));
+  }
+}
+
+void Folder::begin(FrameNumber number) {
+  std::filesystem::create_directories(settings_.path);
+  check_room();
+  container_ = make_container(streams_, settings_.source, number);
+  const Timecode timecode = timecode_of(streams_.rate, number);
+  std::string name =
+      fmt::format("{}_{}_{}.{}", timecode.date(), timecode.label(), number, container_->extension());
+  // ffmpeg takes what comes before a colon for a protocol.
+  std::ranges::replace_if(
+      name, [](char letter) { return letter == ':' || letter == ';'; }, '.');
+  path_ = settings_.path / name;
+  first_ = next_ = number;
+  const Buffer header = container_->header(0, 0);
+  size_ = header.size();
+  file_ = Descriptor(checked(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666), path_));
+  write_at(0, header);
+  sync_folders_above(path_);
+}
+
+void Folder::write_at(std::uint64_t place, Bytes bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t done =
+        checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(place)), path_);
+    bytes = bytes.subspan(done);
+    place += done;
+  }
+}
+
+void Folder::save_header(std::uint64_t index_at) const {
+  write_at(0, container_->header(next_ - first_, index_at));
+  checked(fdatasync(file_.get()), path_);
+}
+
+void Folder::finish() {
+  if (next_ == first_) {
+    std::filesystem::remove(path_);
+  } else {
+    checked(ftruncate(file_.get(), static_cast<off_t>(size_)), path_);
+    write_at(0, container_->header(next_ - first_, 0));  // There may be no room for the index.
+    write_at(size_, container_->index(size_));
+    save_header(size_);
+  }
+  file_ = {};
+}
+
+void Folder::abandon() try {
+  if (file_) finish();
+} catch (const std::runtime_error& error) {
+  spdlog::warn("a file is left with no index: {}", error.what());
+  file_ = {};
+}
+
+}  // namespace framelock::recorder

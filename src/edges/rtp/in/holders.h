@@ -1,0 +1,36 @@
+// Who held each of a gateway's inputs, kept on disk so that a stray encoder gains nothing by a restart.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "io/patient_saver.h"
+#include "rtp/in/sender_lock.h"
+#include "show/rtp.h"
+#include "wire/address.h"
+#include "wire/id.h"
+
+namespace framelock::rtp {
+
+/// Any thread may call it, and none waits for the disk. A file that is lost or damaged names nobody.
+class Holders {
+ public:
+  /// With no `file`, it keeps nothing.
+  explicit Holders(std::filesystem::path file);
+
+  /// It is empty if the input has been moved or connected since.
+  HoldersPorts of(Id flow, const RtpInput& input) const;
+  void note(Id flow, const RtpInput& input, const HoldersPorts& holder);
+
+ private:
+  void save() const;
+
+  const std::filesystem::path file_;
+  mutable std::mutex mutex_;
+  /// Each with a word for where its input was.
+  std::map<Id, std::pair<std::string, HoldersPorts>> holders_;
+  PatientSaver saver_;
+};
+
+}  // namespace framelock::rtp

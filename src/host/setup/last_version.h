@@ -1,0 +1,14 @@
+// What a folder knows of the version in force, for commands that have no desk to ask.
+#pragma once
+
+#include "show/changes/version.h"
+
+namespace framelock {
+
+/// Notes it beside the show's key, without its stills. Does nothing where there is no key, or no room.
+void note_version(const std::filesystem::path& secrets, Version version);
+
+/// The later of that note, and what nodes that were started on this file have saved. `show` is the file's.
+std::optional<Version> last_known_version(const std::filesystem::path& file, const Show& show);
+
+}  // namespace framelock

@@ -1,0 +1,505 @@
+#include "venue/subscription_table.h"
+
+#include "media/ranking.h"
+#include "media/subscriber.h"
+#include "show/large_frames.h"
+
+namespace framelock {
+namespace {
+
+using State = CongestionController::State;
+
+/// A burst that queues for longer than this does fill the path.
+constexpr Duration kLongestBacklog = 100ms;
+/// Two of the slowest plans. In a burst most subscriptions lie further ahead, and need no route yet.
+constexpr Duration kOrderAhead = 2 * kSlowBeat;
+/// Reports go on telling of what a queue did for this long after it has gone.
+constexpr Duration kQueueIsReported = 1s;
+
+double weight_in_cameras(const Subscription& subscription) {
+  return subscription.priority == Priority::kProxy ? 1.0 / 32 : 1;
+}
+
+bool is_idle(const Subscription& subscription) {
+  return subscription.priority != Priority::kOnAir && subscription.priority != Priority::kBacklog;
+}
+
+/// Sound and data are shed with their camera's picture, so that a warm picture never lacks them. A sound that
+/// stands alone is never shed.
+Id shed_with(const Flow& flow) { return flow.essence == Essence::kProxy ? flow.id : flow.source; }
+
+/// Twins must agree on this, so it rests on the show file alone, with a margin for paths that are slower.
+bool may_be_sliced(const Show& show, const Flow& flow, std::span<const Duration> usual_ways, Duration delay) {
+  const Supply supply(show.rate, flow);
+  const Duration time_left = delay - flow.intake - show.rate.period() / 2;
+  return show.protection == Protection::kCoded && supply.is_scanned() &&
+         is_worth_slicing(usual_shape(show, flow)) &&
+         calls_for_slices(plan_crossing(supply, usual_ways, time_left), show.rate, flow);
+}
+
+}  // namespace
+
+std::optional<FrameNumber> SubscriptionTable::take(MonoTime now, Id subscriber, Subscriptions subscriptions) {
+  Subscribed& subscribed = subscribers_[subscriber];
+  // A lower number is an overtaken message, unless it persists: then the subscriber has restarted.
+  if (subscriptions.sequence < subscribed.subscriptions.sequence &&
+      now - subscribed.heard < 3 * kSubscriptionRepeat)
+    return std::nullopt;
+  std::erase_if(subscriptions.subscriptions, [](const Subscription& subscription) {
+    return subscription.delay <= 0ms || subscription.delay > kMaxDelay;
+  });
+  std::optional<FrameNumber> changed;
+  if (subscriptions.subscriptions != subscribed.subscriptions.subscriptions)
+    changed = first_changed_frame(subscribed.subscriptions.subscriptions, subscriptions.subscriptions);
+  if (subscriptions.holders != subscribed.subscriptions.holders ||
+      subscriptions.limit != subscribed.subscriptions.limit)
+    changed = 0;
+  subscribed = {std::move(subscriptions), now, node_.show().nodes.at(subscriber).site};
+  if (changed) hubs_[subscribed.site].has_new_requests = true;
+  node_.keep(now, subscriber, Attention::kSteady);
+  return changed;
+}
+
+void SubscriptionTable::wake_late(MonoTime now, Duration late) {
+  if (late < kFullQueue) return;
+  for (auto& [site, hub] : hubs_) hub.detector.expect_burst(now, std::min(late, kLongestBacklog));
+}
+
+void SubscriptionTable::note_load(MonoTime now, std::vector<WorkerLoad> workers,
+                                  std::uint64_t frames_too_late) {
+  const Duration period = node_.show().rate.period();
+  const auto lost =
+      static_cast<Duration::rep>(frames_too_late - std::exchange(frames_too_late_, frames_too_late));
+  // Workers send what is on air first, so the frames that they miss are idle ones while there are any.
+  const auto is_idle_and_sent = [](const FlowClaim& claim) {
+    return claim.is_sent && claim.rank.priority != Priority::kOnAir;
+  };
+  if (lost > 0 && std::ranges::none_of(claims(), is_idle_and_sent)) air_lost_ += lost * period;
+  const bool has_twin =
+      node_.show().twin_of(node_.self().id) && !twin_.standing(now, node_.timebase()).is_ailing;
+  // Frames that a worker has been given stay with it until they are too late.
+  admission_.update(
+      now, {std::move(workers), air_lost_, kOrderAhead, [this] { return claims(); }, has_twin ? 1 : 0});
+}
+
+std::vector<FlowClaim> SubscriptionTable::claims() const {
+  std::vector<FlowClaim> all;
+  for (const auto& [site, hub] : hubs_) all.insert(all.end(), hub.claims.begin(), hub.claims.end());
+  return all;
+}
+
+std::map<Id, std::vector<SendOrder>> SubscriptionTable::orders(MonoTime now, bool afresh) {
+  const Show& show = node_.show();
+  afresh |= std::erase_if(subscribers_, [&](const auto& entry) {
+              return now - entry.second.heard > kSubscriptionLapse || !show.nodes.contains(entry.first);
+            }) > 0;
+  if (afresh) {
+    watched_.clear();
+    is_calm_ = !admission_.limit() && !show.twin_of(node_.self().id);
+  }
+  std::map<Id, std::vector<Request>> by_hub;
+  for (auto& [site, hub] : hubs_) {
+    if (std::exchange(hub.has_new_requests, false) || afresh) by_hub.try_emplace(site);
+  }
+  for (const auto& [id, subscribed] : subscribers_) {
+    std::vector<Request>* requests = lookup(by_hub, subscribed.site);
+    if (requests == nullptr) continue;
+    const NodeConfig& subscriber = show.nodes.at(id);
+    const bool is_stopped = has_stopped(now, subscriber, subscribed);
+    if (is_stopped) watched_.add(now, id);
+    is_calm_ &= !is_stopped;
+    for (const Subscription& subscription : subscribed.subscriptions.subscriptions) {
+      if (is_stopped && is_stood_in_for(now, id, subscription.production)) continue;
+      if (show.flows.contains(subscription.flow)) requests->push_back({&subscriber, subscription});
+    }
+  }
+  for (auto& [site, requests] : by_hub) plan_hub(now, site, std::move(requests));
+
+  std::vector<SendOrder> all;
+  for (const auto& [site, hub] : hubs_) all.insert(all.end(), hub.orders.begin(), hub.orders.end());
+  rations_.apply(now, all);
+  std::map<Id, std::vector<SendOrder>> orders;
+  for (SendOrder& order : all) {
+    std::vector<SendOrder>& list = orders[order.subscription.flow];
+    const auto delay_of = [](const SendOrder& each) { return each.subscription.delay; };
+    const auto place = std::ranges::upper_bound(list, delay_of(order), {}, delay_of);
+    list.insert(place, std::move(order));
+  }
+  return orders;
+}
+
+void SubscriptionTable::plan_hub(MonoTime now, Id site, std::vector<Request> requests) {
+  const FrameNumber horizon = node_.timebase().locked
+                                  ? node_.show().rate.frame_at(node_.timebase().show(now) + kOrderAhead)
+                                  : kForever;
+  Hub& hub = hubs_.at(site);
+  hub.orders.clear();
+  admit(now, site, requests);
+  std::erase_if(requests, [&](const Request& request) { return request.subscription.first > horizon; });
+  std::map<Id, Audience> audiences;
+  for (const auto& [subscriber, subscription] : requests)
+    audiences[subscription.flow].add(node_.show(), *subscriber, subscription);
+  const Request* last = nullptr;
+  for (const Request& request : requests) {
+    // A hub's replicas ask alike, and one order serves them all.
+    if (last != nullptr && last->subscription == request.subscription &&
+        request.subscriber->role == Role::kRouter &&
+        subscribers_.at(last->subscriber->id).subscriptions.holders ==
+            subscribers_.at(request.subscriber->id).subscriptions.holders)
+      continue;
+    last = &request;
+    hub.orders.push_back(order_for(now, request, audiences.at(request.subscription.flow)));
+  }
+}
+
+/// A router that neither answers nor asks, while another in its hub answers. One that still asks can fetch
+/// from its neighbours. If they are all silent it may be the paths, and frames are sent all the same.
+bool SubscriptionTable::has_stopped(MonoTime now, const NodeConfig& subscriber,
+                                    const Subscribed& subscribed) {
+  if (subscriber.role != Role::kRouter || now - subscribed.heard <= kSlowBeat + kBeat ||
+      node_.link(now, subscriber.id).up)
+    return false;
+  const std::vector<Id>& routers = node_.show().sites.at(subscriber.site).routers;
+  for (const Id router : routers) node_.keep(now, router, Attention::kActive);
+  return std::ranges::any_of(routers, [&](Id router) { return node_.link(now, router).up; });
+}
+
+/// Whether each output that it makes of that production has another replica at work.
+bool SubscriptionTable::is_stood_in_for(MonoTime now, Id router, Id production) const {
+  const Production* config = lookup(node_.show().productions, production);
+  return config != nullptr && std::ranges::all_of(config->outputs, [&](Id output) {
+           const auto [one, other] = node_.show().outputs.at(output).replicas;
+           if (one != router && other != router) return true;
+           const LinkHealth& link = node_.link(now, one == router ? other : one);
+           return link.up && link.has_time;
+         });
+}
+
+Rank SubscriptionTable::rank_of(const Request& request) const {
+  Subscription subscription = request.subscription;
+  subscription.flow = shed_with(node_.show().flows.at(subscription.flow));
+  return framelock::rank_of(subscription, subscribers_.at(request.subscriber->id).subscriptions.places);
+}
+
+/// Whether this node has no room for a flow of that rank, or the routers that it would go to have none.
+bool SubscriptionTable::is_beyond_limits(MonoTime now, const Request& request, Rank rank) const {
+  if (admission_.limit() && rank >= admission_.limit()) return true;
+  const auto limit_of = [&](Id router) {
+    const Subscribed* subscribed = lookup(subscribers_, router);
+    return subscribed != nullptr ? subscribed->subscriptions.limit : std::nullopt;
+  };
+  const auto is_against = [&](Id router) { return limit_of(router) && rank >= limit_of(router); };
+  const auto against =
+      std::ranges::count_if(node_.show().sites.at(request.subscriber->site).routers, is_against);
+  if (against == 0 || request.subscriber->role != Role::kRouter) return false;
+  const std::vector<Id> routers = subscribers_of(node_.show(), *request.subscriber, request.subscription);
+  // A carried camera is then spread over routers of other productions too.
+  if (against > 1 && rank.priority == Priority::kCarried && routers.size() < kLeastHolders) return true;
+  std::vector<std::optional<Rank>> limits;
+  for (const Id router : routers) {
+    if (node_.link(now, router).up) limits.push_back(limit_of(router));
+  }
+  return is_outvoted(rank, limits, routers.size() - limits.size());
+}
+
+/// Returns those of one hub's `requests` that the machines have no room for, and notes the claims of all.
+std::vector<Subscription> SubscriptionTable::take_out_excess(MonoTime now, Hub& hub, FrameNumber present,
+                                                             std::vector<Request>& requests) {
+  const Show& show = node_.show();
+  std::map<Id, FlowClaim> claims;
+  for (const Request& request : requests) {
+    const Subscription& subscription = request.subscription;
+    const Flow& flow = show.flows.at(subscription.flow);
+    const bool is_on_air = subscription.priority == Priority::kOnAir && subscription.covers(present + 1);
+    if (!is_worth_shedding(flow) || !(is_on_air || is_idle(subscription))) continue;
+    const Rank rank = rank_of(request);
+    FlowClaim& claim = claims.try_emplace(flow.id, FlowClaim{flow.id, rank, flow.mbps, false}).first->second;
+    claim.rank = std::min(claim.rank, rank);
+    claim.is_sent = claim.is_sent || !is_beyond_limits(now, request, rank);
+  }
+  hub.claims.clear();
+  for (const auto& [flow, claim] : claims) hub.claims.push_back(claim);
+
+  std::vector<Subscription> excess;
+  std::erase_if(requests, [&](const Request& request) {
+    const Flow& flow = show.flows.at(request.subscription.flow);
+    // The sound of an output that is shed stays on air.
+    const FlowClaim* claim = lookup(claims, is_idle(request.subscription) ? shed_with(flow) : flow.id);
+    const bool stays = claim == nullptr || claim->is_sent ||
+                       request.subscription.priority == Priority::kBacklog ||
+                       (!is_idle(request.subscription) && !is_beyond_limits(now, request, rank_of(request)));
+    if (!stays) excess.push_back(request.subscription);
+    return !stays;
+  });
+  return excess;
+}
+
+/// Leaves in `requests` what the machines have room for, and of its idle flows as many as the hub's
+/// controller allows.
+void SubscriptionTable::admit(MonoTime now, Id site, std::vector<Request>& requests) {
+  const Rate rate = node_.show().rate;
+  const FrameNumber present = rate.frame_at(node_.timebase().show(now));
+  std::ranges::stable_sort(requests, {}, [](const Request& request) {
+    const Subscription& subscription = request.subscription;
+    return std::tuple(subscription.priority, subscription.flow, subscription.production, subscription.first,
+                      subscription.last, subscription.first_replica);
+  });
+  Hub& hub = hubs_[site];
+  hub.has_limits = std::ranges::any_of(
+      requests, [&](const Request& request) { return is_beyond_limits(now, request, {Priority::kBacklog}); });
+  std::vector<Subscription> refused = take_out_excess(now, hub, present, requests);
+  std::map<Id, double> load_with;  // For each flow, the idle load once it and those before it are sent.
+  CongestionController::Demand demand;
+  Duration round_trip{};
+  Duration longest_delay{};
+  Duration in_hand = kMaxDelay;
+  for (const auto& [subscriber, subscription] : requests) {
+    round_trip = std::max(round_trip, 2 * node_.link(now, subscriber->id).delay);
+    longest_delay = std::max(longest_delay, subscription.delay);
+    in_hand = std::min(in_hand, subscription.delay - node_.link(now, subscriber->id).delay - rate.period());
+    const Essence essence = node_.show().flows.at(subscription.flow).essence;
+    if (essence == Essence::kSound || essence == Essence::kData ||
+        subscription.priority == Priority::kBacklog)
+      continue;
+    if (subscription.priority == Priority::kOnAir) {
+      if (subscription.covers(present) && load_with.emplace(subscription.flow, 0).second) ++demand.on_air;
+    } else if (!load_with.contains(subscription.flow)) {
+      load_with[subscription.flow] = demand.idle += weight_in_cameras(subscription);
+    }
+  }
+
+  const std::set<Id> backlogs = backlogs_in(requests);
+  demand.cold_takes = backlogs.size();
+
+  // When a hub stands still, its lanes lapse. The rest carry more, and as they return, the frames that went
+  // to too few are sent again. One lane alone also lapses by chance, which must not excuse a real queue.
+  const auto lanes = requests.empty() ? std::nullopt : std::optional(lanes_up(now, site));
+  if (const auto were_up = std::exchange(hub.lanes_up, lanes); were_up && lanes > *were_up + 1)
+    hub.detector.expect_burst(now, kLongestBacklog);
+  hub.loss = monitor_.usual_loss(site);
+  round_trip = std::clamp<Duration>(round_trip, 40ms, 200ms);
+  auto loads = monitor_.loads(now, site);
+  if (const auto rested = hub.controller.rested_path()) loads.at(*rested) = {};
+  Congestion congestion = hub.detector.detect(now, loads, round_trip);
+  congestion.have_narrowed = monitor_.have_narrowed(now, site);
+  rations_.follow(now, site, loads, congestion, in_hand, round_trip);
+  // The controller guesses, so it has no say once every path's room has been measured.
+  bool are_all_measured = congestion.paths > 0;
+  for (Path path = 1; path <= kMaxPaths; ++path)
+    are_all_measured &= !loads.at(path).in_use || rations_.measured(site)[path];
+  hub.controller.update(now, congestion, demand, round_trip);
+  if (are_all_measured) hub.controller = {};
+  // Where the room is known a queue will drain, so a resend may wait in it if it has the time.
+  const bool is_room_known = are_all_measured || rations_.is_tight(site);
+  const auto is_too_long = [&](const PathLoad& load) {
+    return !load.in_use || load.queue > std::max(kFullQueue, in_hand / 4);
+  };
+  hub.is_queueing =
+      is_room_known ? std::ranges::all_of(loads, is_too_long) : !hub.controller.may_resend(true);
+  if (hub.is_queueing || monitor_.is_crowded(now, site) || hub.has_limits || is_room_known ||
+      hub.controller.state() == State::kLean)
+    hub.last_full = now;
+
+  const bool has_room = hub.controller.has_room_to_spare() && !hub.has_limits && !is_room_known;
+  hub.backlogs.update(backlogs, has_room);
+  std::erase_if(requests, [&](const Request& request) {
+    const Subscription& subscription = request.subscription;
+    const double* load = lookup(load_with, shed_with(node_.show().flows.at(subscription.flow)));
+    const bool is_backlog =
+        subscription.priority == Priority::kBacklog && backlogs.contains(subscription.flow);
+    const bool stays =
+        is_backlog ? hub.backlogs.admits(subscription.flow)
+                   : !is_idle(subscription) || load == nullptr || *load <= hub.controller.idle_allowance();
+    // Routers that hear of a backlog's refusal stop waiting for it. One that only waits its turn is not
+    // refused.
+    if (!stays && !(is_backlog && has_room)) refused.push_back(subscription);
+    return !stays;
+  });
+  rations_.refuse(site, std::move(refused));
+  start_in_turn(hub, requests, present, present - rate.frames_in(longest_delay));
+  is_calm_ &= congestion.clear_paths == congestion.paths && hub.controller.state() == State::kOpen &&
+              hub.controller.has_room_to_spare() && !hub.has_limits &&
+              std::ranges::all_of(backlogs, [&](Id camera) { return hub.backlogs.admits(camera); });
+}
+
+/// A camera's sound and data begin with its picture.
+void SubscriptionTable::start_in_turn(Hub& hub, std::vector<Request>& requests, FrameNumber present,
+                                      FrameNumber oldest_due) const {
+  // Workers begin on the plan in hand as soon as the clock locks, so until then a turn is never.
+  const bool has_time = node_.timebase().locked;
+  if (std::exchange(hub.had_time, has_time) != has_time) hub.starts = {};
+  const Show& show = node_.show();
+  std::vector<CarriedStarts::Source> wanted;
+  std::set<Id> seen;
+  // The requests are in order of priority.
+  for (const auto& [subscriber, subscription] : requests) {
+    const Flow& flow = show.flows.at(subscription.flow);
+    if (flow.essence == Essence::kPicture && subscription.priority != Priority::kBacklog &&
+        seen.insert(flow.id).second)
+      wanted.push_back({flow.id, flow.mbps, subscription.priority == Priority::kCarried});
+  }
+  hub.starts.update(show.rate, has_time ? present : 0, has_time ? oldest_due : 0, wanted);
+  for (auto& [subscriber, subscription] : requests) {
+    const FrameNumber* first = lookup(hub.starts.first_frames(), shed_with(show.flows.at(subscription.flow)));
+    if (first != nullptr && subscription.priority == Priority::kCarried)
+      subscription.first = has_time ? std::max(subscription.first, *first) : kForever;
+  }
+}
+
+/// Sound and data cost too little to count.
+std::set<Id> SubscriptionTable::backlogs_in(const std::vector<Request>& requests) const {
+  std::set<Id> cameras;
+  for (const auto& [subscriber, subscription] : requests) {
+    if (subscription.priority == Priority::kBacklog && node_.show().cameras.contains(subscription.flow))
+      cameras.insert(subscription.flow);
+  }
+  return cameras;
+}
+
+int SubscriptionTable::lanes_up(MonoTime now, Id site) const {
+  int lanes = 0;
+  for (const Id router : node_.show().sites.at(site).routers)
+    lanes += static_cast<int>(std::ranges::count_if(node_.link(now, router).paths, &PathHealth::up));
+  return lanes;
+}
+
+SendOrder SubscriptionTable::order_for(MonoTime now, const Request& request, const Audience& audience) {
+  const auto& [subscriber, subscription] = request;
+  std::vector<Id> reach = within_reach(node_.show(), *subscriber,
+                                       subscribers_.at(subscriber->id).subscriptions, subscription.flow);
+  const std::vector<Id> holders = choose_holders(node_, now, *subscriber, subscription.flow, audience, reach,
+                                                 [&](Id id) { return subscribers_.contains(id); });
+  SendOrder order{subscription, route_for(now, *subscriber, subscription, holders),
+                  subscribers_of(node_.show(), *subscriber, subscription), std::move(reach),
+                  subscriber->site};
+  order.has_room = hubs_[subscriber->site].controller.has_room_to_spare();
+  order.rank = rank_of(request);
+  // A production's only router in a hub is the first for that hub's receivers.
+  order.route.first_replica = order.subscribers.size() == 1 ? subscriber->id : subscription.first_replica;
+  const Peers reached = order.route.peers();
+  std::erase_if(order.subscribers, [&](Id node) { return std::ranges::count(reached, node) == 0; });
+  // Probes cost packets too, so a link is watched closely only if a failure must be acted on at once.
+  const Flow& flow = node_.show().flows.at(subscription.flow);
+  Route usual = order.route;
+  usual.narrow({node_.show().rate, flow}, subscription.delay - flow.intake);
+  const bool is_at_risk = subscriber->role == Role::kRouter &&
+                          (node_.show().twin_of(node_.self().id) || rations_.is_rationing(subscriber->site) ||
+                           !risks_.outlasts_two_failures(std::move(usual), usual_shape(node_.show(), flow)));
+  for (const Id holder : holders) {
+    node_.keep(now, holder, is_at_risk ? Attention::kActive : Attention::kSteady);
+    if (is_at_risk) watched_.add(now, holder);
+  }
+  return order;
+}
+
+Route SubscriptionTable::route_for(MonoTime now, const NodeConfig& subscriber,
+                                   const Subscription& subscription, const std::vector<Id>& peers) {
+  const Show& show = node_.show();
+  const Hub& hub = hubs_[subscriber.site];
+  std::vector<PeerLink> links;
+  for (const Id peer : peers) {
+    links.push_back(
+        {&show.nodes.at(peer), node_.link(now, peer), {}, monitor_.ways(now, show.nodes.at(peer))});
+    if (const auto rested = hub.controller.rested_path()) links.back().link.paths.at(*rested) = {};
+  }
+  Route route{.protection = show.protection, .loss = hub.loss};
+  route.is_bare = hub.controller.is_bare();
+  const Flow& flow = show.flows.at(subscription.flow);
+  route.lay_lanes(links, {show.rate, flow}, subscription.delay - flow.intake);
+  // With a holder already lost, a second is beyond what the schedule survives, and not worth three times the
+  // bytes.
+  const bool has_all_holders =
+      route.peers().size() >= std::min(kLeastHolders, show.sites.at(subscriber.site).routers.size());
+  route.cover = hub.controller.is_lean() ? Cover::kLossOnly
+                : has_all_holders        ? Cover::kAnyPathOrPeer
+                                         : Cover::kAnyPath;
+  route.covers_two_paths =
+      subscription.priority == Priority::kOnAir &&
+      must_cover_two_paths(now, subscriber.site, route, subscription.delay - flow.intake);
+  if (!twin_.shares(now, subscriber.site, flow)) return route;
+  // A drained twin may be switched off at any moment.
+  if (const auto twin = show.twin_of(node_.self().id); twin && show.nodes.at(*twin).is_drained) return route;
+  route.part = show.sites.at(flow.site).gateways[0] == node_.self().id ? Part::kEvenRows : Part::kOddRows;
+  if (const auto ways = usual_ways(show, flow.site, subscriber.site);
+      may_be_sliced(show, flow, ways, subscription.delay))
+    route.own_paths = paths_of_twin(route.part, ways);
+  return route;
+}
+
+/// It doubles the bytes, so it is only for trouble that a resend cannot mend and that no full path caused.
+bool SubscriptionTable::must_cover_two_paths(MonoTime now, Id site, const Route& route,
+                                             Duration time_left) const {
+  const Rate rate = node_.show().rate;
+  const Duration longest_way = time_left - FrameTimeline::venue_pacing(rate) - FrameTimeline::kRouterHandling;
+  if (route.lanes.empty() ||
+      longest_way > 3 * std::ranges::max(route.lanes, {}, &Lane::way).way + rate.period())
+    return false;
+  return monitor_.have_failed_together(now, site, hubs_.at(site).last_full + kQueueIsReported, longest_way);
+}
+
+std::optional<SendOrder> SubscriptionTable::resend_order(MonoTime now, Id subscriber, const Nack& nack) {
+  const Subscribed* subscribed = lookup(subscribers_, subscriber);
+  if (subscribed == nullptr) return std::nullopt;
+  const NodeConfig& config = node_.show().nodes.at(subscriber);
+  for (const Subscription& subscription : subscribed->subscriptions.subscriptions) {
+    if (subscription.flow != nack.flow || !subscription.covers(nack.frame) ||
+        !node_.show().flows.contains(nack.flow))
+      continue;
+    const Hub& hub = hubs_[config.site];
+    const bool is_on_air = subscription.priority == Priority::kOnAir;
+    if (is_on_air ? hub.is_queueing || rations_.shed(config.site).off_air().contains(nack.flow)
+                  : !hub.controller.may_resend(false) || hub.has_limits || rations_.is_tight(config.site))
+      continue;
+    SendOrder order{.subscription = subscription,
+                    .route = route_for(now, config, subscription, {subscriber}),
+                    .hub = config.site};
+    rations_.apply_to_resend(order);
+    if (!order.route.is_rationed || !order.route.lanes.empty()) return order;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::pair<Id, Id>> SubscriptionTable::shed() const {
+  std::set<std::pair<Id, Id>> flows;
+  for (const auto& [site, hub] : hubs_) {
+    for (const auto& entry : rations_.shed(site).all()) flows.emplace(site, entry.first);
+    for (const auto& entry : hub.starts.first_frames()) flows.emplace(site, entry.first);
+  }
+  return {flows.begin(), flows.end()};
+}
+
+std::vector<std::pair<Id, Id>> SubscriptionTable::off_air() const {
+  std::vector<std::pair<Id, Id>> flows;
+  for (const auto& [site, hub] : hubs_) {
+    for (const Id flow : rations_.shed(site).off_air()) flows.emplace_back(site, flow);
+  }
+  return flows;
+}
+
+void SubscriptionTable::report(Status& status) const {
+  report_overload(node_.show(), node_.self(), admission_, status);
+  for (const auto& [site, hub] : hubs_) {
+    const std::string name = node_.show().name_of(site);
+    const ShedFlows& shed = rations_.shed(site);
+    status.add("streams_shed", {{"hub", name}}, static_cast<double>(shed.all().size()));
+    status.add("streams_starting", {{"hub", name}}, static_cast<double>(hub.starts.first_frames().size()));
+    if (const std::string trouble = rations_.trouble(site);
+        !trouble.empty() && (!shed.off_air().empty() || hub.controller.state() != State::kLean)) {
+      status.alarm("congested", name, trouble);
+    } else if (const auto path = hub.controller.rested_path()) {
+      status.alarm("congested", name,
+                   "Path " + std::to_string(*path) + " to " + name + " is full, and is being left out.");
+    } else if (hub.controller.state() != State::kOpen) {
+      status.alarm("congested", name,
+                   hub.controller.state() == State::kLean
+                       ? "The paths to " + name + " are full. Cameras on air go without spare protection."
+                       : "The paths to " + name + " are full. Cameras that are not on air may be held back.");
+    } else if (const auto covered = hub.controller.covered_path()) {
+      status.alarm(
+          "congested", name,
+          "Path " + std::to_string(*covered) + " to " + name + " is full. The others make up for it.");
+    }
+  }
+}
+
+}  // namespace framelock

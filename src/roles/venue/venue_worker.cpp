@@ -1,0 +1,679 @@
+#include "venue/venue_worker.h"
+
+#include "media/second_copy.h"
+#include "wire/packed.h"
+
+namespace framelock {
+namespace {
+
+/// Resends may add this share to what is sent anyway, so that they cannot swell a link that is failing.
+constexpr double kResendShare = 0.1;
+/// What is not used is saved up for an outage: this many packets, and the share of about this long.
+constexpr double kLeastResendSavingsPackets = 8000;
+constexpr Duration kResendSavingTime = 10s;
+/// A repair of this many is not worth saving on.
+constexpr std::size_t kFewPackets = 32;
+/// A hub's routers can share one resend of a frame, so a second must leave credit for other frames' first.
+constexpr std::size_t kResendsKeptInHand = 4;
+/// Twins may number frames ahead of their time until a slip. Those wait until they are well within a router's
+/// FrameWindow.
+constexpr Duration kMostAhead = 50ms;
+
+/// It comes from the picture alone, so the packets of twins combine exactly if they hold the same one.
+std::uint32_t version_of(Bytes picture) {
+  return static_cast<std::uint32_t>(XXH3_64bits(picture.data(), picture.size()));
+}
+
+/// Whether a frame that has been sent under one order needs nothing more under the other.
+bool are_alike(const SendOrder& one, const SendOrder& other) {
+  return one.subscription == other.subscription && one.route.lanes == other.route.lanes &&
+         one.route.part == other.route.part;
+}
+
+/// How long a frame could be put off, and still take all its lanes. The hub needs half of that for one that
+/// it may air.
+Duration spare_of(const Route& route, Priority priority, Rate rate, Duration time_left) {
+  Duration slowest{};
+  for (const Lane& lane : route.lanes) slowest = std::max(slowest, lane.way);
+  const Duration spare = std::max(time_left - easy_crossing_time(rate, {&slowest, 1}), 0ns);
+  return priority == Priority::kCarried ? spare : spare / 2;
+}
+
+bool is_in_time(const Route& route, Supply supply, Duration time_left) {
+  return std::ranges::any_of(route.lanes, [&](const Lane& lane) {
+    return !lane.is_in_doubt && can_cross(supply, lane.way, time_left);
+  });
+}
+
+Route without_twin(Route route) {
+  route.part = Part::kAllRows;
+  route.own_paths.reset();
+  return route;
+}
+
+}  // namespace
+
+VenueWorker::VenueWorker(Node& node, int index, WorkerCommons& commons, const Latest<VenuePlan>& plan,
+                         Mailbox<Signal>& signals)
+    : MediaWorker(node, index, commons),
+      shared_plan_(plan),
+      signals_(signals),
+      sender_(kit_),
+      backlog_sender_(kit_) {}
+
+/// Slices can wait for each other, but what the end of their frame waits is added to the least delay.
+Duration VenueWorker::longest_holdoff() const {
+  return awaits_sliced_frame_ ? 0ns : MediaWorker::longest_holdoff();
+}
+
+void VenueWorker::deliver(Id flow, FrameNumber frame, Bytes bytes) {
+  deliver(flow, frame,
+          bytes.size() <= kMaxFrameBytes ? make_grain(kit_.pool, version_of(bytes), {{bytes}}) : nullptr);
+}
+
+void VenueWorker::deliver(Id flow, FrameNumber frame, GrainPtr grain) {
+  delivered_.post({flow, frame, std::move(grain)});
+  wake();
+}
+
+void VenueWorker::deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) {
+  if (pieces.size() == 0 || pieces.size() > kMaxFrameBytes) return deliver(flow, frame, nullptr);
+  delivered_.post({.flow = flow, .frame = frame, .unbuilt = pieces});
+  wake();
+}
+
+SliceSink VenueWorker::slice_sink(Slice next) {
+  return [this, next](Bytes so_far) mutable {
+    const std::size_t symbol = kit_.pool->symbol_bytes();
+    for (; (next.first + Slice::kSymbols) * symbol <= std::min(so_far.size(), kMaxFrameBytes);
+         next.first += Slice::kSymbols) {
+      Slice slice = next;
+      slice.grain =
+          make_grain(kit_.pool, 0, {{so_far.subspan(next.first * symbol, Slice::kSymbols * symbol)}});
+      slices_.post(std::move(slice));
+      wake();
+    }
+  };
+}
+
+void VenueWorker::resend(Resend request) {
+  resends_.post(std::move(request));
+  wake();
+}
+
+void VenueWorker::refresh(MonoTime now) {
+  if (shared_plan_.is_newest(plan_)) return;
+  const auto last = std::exchange(plan_, shared_plan_.get());
+  kit_.show = plan_->show;
+  if (!last || last->show != plan_->show) {
+    find_synthetic();
+    twin_link_.find_twin();
+    for (auto& [flow, source] : sources_) configure(flow, source);
+  }
+  for (auto& [flow, source] : sources_) {
+    if (!source.orders.empty() && !plan_->orders.contains(flow)) source.orders = {};
+  }
+  for (const auto& [flow, orders] : plan_->orders) {
+    Source& source = source_of(flow);
+    if (source.config != nullptr &&
+        !std::ranges::equal(std::exchange(source.orders, orders), orders, are_alike))
+      fill_late_orders(now, flow);
+  }
+}
+
+VenueWorker::Source& VenueWorker::source_of(Id flow) {
+  const auto [entry, is_new] = sources_.try_emplace(flow);
+  if (is_new) configure(flow, entry->second);
+  return entry->second;
+}
+
+void VenueWorker::configure(Id flow, Source& source) const {
+  source.config = lookup(plan_->show->flows, flow);
+  source.placed_as = placed_as(*plan_->show, flow);
+}
+
+void VenueWorker::fill_late_orders(MonoTime now, Id flow) {
+  next_turns_.erase(flow);
+  for (CapturedFrame& captured : source_of(flow).frames) fill_orders(now, captured, true);
+}
+
+/// Sends a frame of a backlog, or else has its flow looked at again when it could.
+void VenueWorker::send_in_turn(MonoTime now, CapturedFrame& captured, const SendOrder& order,
+                               ShowTime held_until) {
+  const BacklogPacer::Turn turn = pacer_.turn_of(kit_.rate, kit_.workers, order, captured.frame, now);
+  if (turn.start > now) {
+    MonoTime& next = next_turns_.try_emplace(captured.flow, kNever).first->second;
+    next = std::min({next, turn.start, kit_.timebase.mono(held_until)});
+    return;
+  }
+  if (!build(captured)) return;
+  const MonoTime frame_due = due(order, captured.frame);
+  Route route = order.route;
+  const Duration pacing = route.narrow(Supply::whole(kit_.rate), frame_due - now).pacing;
+  const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
+  Load load{transmission(captured, now + std::min(pacing, turn.end - turn.start)), {{&route}}};
+  load.transmission.deadline = frame_due - route.soonest;
+  load.transmission.groups = deal(load, shape, captured.frame);
+  captured.copies.emplace_back(order.hub, route, load.transmission.finish_by);
+  backlog_sender_.add(std::move(load.transmission));
+}
+
+void VenueWorker::find_synthetic() {
+  const Show& show = *plan_->show;
+  const NodeConfig& self = show.nodes.at(kit_.self);
+  if (self.role != Role::kVenue) return;
+  synthetic_.clear();
+  for (const Id id : show.sites.at(self.venue()).cameras) {
+    const Camera& camera = show.cameras.at(id);
+    if (std::holds_alternative<SyntheticSource>(camera.source)) synthetic_.push_back(camera);
+  }
+  tones_.clear();
+  for (const Id id : show.sites.at(self.venue()).sounds) {
+    const Sound& sound = show.sounds.at(id);
+    if (!sound.rtp) tones_.emplace_back(sound.camera, std::make_shared<const TestTone>(sound));
+  }
+}
+
+void VenueWorker::on_relock() {
+  for (auto& [flow, source] : sources_) source.frames = {};
+  early_sounds_.clear();
+  scanning_.clear();
+  twin_cover_ = {};
+  second_copies_ = {};
+  next_capture_ = 0;
+}
+
+void VenueWorker::on_run(MonoTime now, const PacketRun& run) {
+  // Only a twin has reason to send here.
+  if (run.header.kind != PacketKind::kTwinNote) return kit_.counters.add(Count::kMalformed, run.size);
+  run.for_each_packet([&](const Packet& packet) {
+    const auto dispatches = twin_link_.open(packet);
+    if (!dispatches) return kit_.counters.add(Count::kForged);
+    twin_cover_.hear(now, *dispatches);
+    twin_heard_until_ = now + TwinCover::kLinkLapse;
+  });
+}
+
+void VenueWorker::forget_old_frames(MonoTime now) {
+  const FrameNumber oldest = kit_.rate.frame_from(kit_.timebase.show(now) - plan_->history);
+  erase_if(sources_, [&](auto& entry) {
+    Source& source = entry.second;
+    source.frames.forget_before(oldest);
+    return source.config == nullptr && !source.frames.has_any_from(oldest);
+  });
+  const FrameNumber furthest = kit_.rate.frame_at(kit_.timebase.show(now) + 1s);
+  slice_sender_.keep_only(oldest, furthest);
+  twin_cover_.keep_only(oldest, furthest);
+}
+
+MonoTime VenueWorker::on_poll(MonoTime now) {
+  const auto [lag, excess] = sender_.lag(now);
+  note_lag(now, lag, excess);
+  const Rate rate = plan_->show->rate;
+  if (kit_.timebase.show(now) >= rate.capture(next_capture_)) {
+    // The old frames go first, so that catching up after a stall takes no more memory than usual.
+    forget_old_frames(now);
+    resend_credit_packets_ -= std::max(resend_credit_packets_ - kLeastResendSavingsPackets, 0.0) *
+                              to_seconds(rate.period()) / to_seconds(kResendSavingTime);
+    capture_synthetic(now);
+    return now;
+  }
+  take_scanned(now);
+  // In this order, no frame can overtake its own slices.
+  std::vector<CapturedFrame> delivered = delivered_.take();
+  for (const Slice& slice : slices_.take()) add_slice(now, slice);
+  for (CapturedFrame& captured : delivered) {
+    const Flow* flow = source_of(captured.flow).config;
+    if (flow != nullptr && flow->essence == Essence::kProxy && kit_.observer->is_camera_off(flow->source))
+      continue;
+    take(now, std::move(captured));
+  }
+  const MonoTime next_release = release_sounds(now);
+  // The next turn may be a holdoff away, and would begin another.
+  awaits_sliced_frame_ = slice_sender_.next_whole() <= now + 2 * MediaWorker::longest_holdoff();
+  for (Resend& request : resends_.take()) serve(now, std::move(request));
+  const auto first_turn = [&] {
+    return std::ranges::min_element(next_turns_, {}, [](const auto& turn) { return turn.second; });
+  };
+  if (sender_.wake(now) <= now) {
+    step_sender(now);
+  } else if (backlog_sender_.wake(now) <= now) {
+    backlog_sender_.step(now);
+  }
+  for (const Dispatch& dispatch : twin_cover_.take_overdue(now)) cover(now, dispatch);
+  for (const auto& [sent, router] : receipts_.take()) second_copies_.hear(now, sent, router);
+  for (const auto& [frame, flow, hub] : second_copies_.take_overdue(now)) {
+    if (CapturedFrame* captured = source_of(flow).frames.find(frame)) send_again(now, *captured, hub, false);
+  }
+  if (!next_turns_.empty() && first_turn()->second <= now) fill_late_orders(now, first_turn()->first);
+  const ShowTime next_scanned = scanning_.empty() ? ShowTime::max() : scanning_.begin()->first;
+  return std::min({sender_.wake(now), backlog_sender_.wake(now), next_release, twin_cover_.wake(),
+                   second_copies_.wake(), next_turns_.empty() ? kNever : first_turn()->second,
+                   kit_.timebase.mono(std::min(rate.capture(next_capture_), next_scanned))});
+}
+
+/// A camera does not wait for its gateway, so a thread that was held up takes in the frames that it missed.
+void VenueWorker::capture_synthetic(MonoTime now) {
+  const Show& show = *plan_->show;
+  const ShowTime time = kit_.timebase.show(now);
+  Duration clock_error = kit_.observer->clock_error(now);
+  // Twins must make the same bytes, so they leave out an error that keeps the frame within its own period.
+  if (show.twin_of(kit_.self) && 2 * std::chrono::abs(clock_error) < show.rate.period()) clock_error = {};
+  const auto is_own = [&](Id source, FrameNumber frame) {
+    return plan_->dealer->worker_for(source, frame, kit_.workers) == kit_.index;
+  };
+  const FrameNumber newest = show.rate.frame_at(time);
+  const FrameNumber oldest = next_capture_ == 0 ? newest : show.rate.frame_at(time - plan_->history / 2);
+  for (FrameNumber frame = std::max(next_capture_, oldest); frame <= newest; ++frame) {
+    for (const auto& [camera, tone] : tones_) {
+      if (!is_own(camera != Id{} ? camera : tone->source(), frame)) continue;
+      if (camera != Id{} && kit_.observer->is_camera_off(camera)) continue;
+      if (kit_.observer->is_camera_off(tone->source())) continue;
+      take(now, {.flow = tone->source(), .frame = frame, .unbuilt = tone});
+    }
+    for (const Camera& camera : synthetic_) {
+      if (!is_own(camera.id, frame) || kit_.observer->is_camera_off(camera.id)) continue;
+      const auto& source = std::get<SyntheticSource>(camera.source);
+      const std::size_t bytes = synthetic_bytes(camera, source, show.rate, frame);
+      const SyntheticLabel label{frame, show.rate.capture(frame) - clock_error, camera.id,
+                                 static_cast<std::uint32_t>(bytes)};
+      CapturedFrame captured{.flow = camera.id, .frame = frame, .unbuilt = label};
+      if (source.scans) {
+        scan_synthetic(std::move(captured), bytes);
+      } else {
+        keep(now, std::move(captured));
+      }
+    }
+  }
+  next_capture_ = newest + 1;
+}
+
+void VenueWorker::scan_synthetic(CapturedFrame captured, std::size_t bytes) {
+  const ShowTime capture = kit_.rate.capture(captured.frame);
+  const Duration period = kit_.rate.period();
+  const bool is_sliced =
+      calls_for_slices(*plan_, captured.flow, captured.frame, period, bytes) && build(captured);
+  for (std::uint32_t first = 0; is_sliced && first + Slice::kSymbols < captured.grain->symbols.size();
+       first += Slice::kSymbols) {
+    const Grain& grain = *captured.grain;
+    const auto symbols = std::span(grain.symbols).subspan(first, Slice::kSymbols);
+    auto part = std::make_shared<const Grain>(Grain{symbols.size() * grain.symbol_bytes,
+                                                    grain.symbol_bytes,
+                                                    0,
+                                                    {symbols.begin(), symbols.end()},
+                                                    {captured.grain}});
+    scanning_.emplace(capture + period * (first + Slice::kSymbols) / std::ssize(grain.symbols),
+                      Slice{captured.flow, captured.frame, period, first, std::move(part)});
+  }
+  scanning_.emplace(capture + period, std::move(captured));
+}
+
+void VenueWorker::take_scanned(MonoTime now) {
+  while (!scanning_.empty() && scanning_.begin()->first <= kit_.timebase.show(now)) {
+    auto next = std::move(scanning_.extract(scanning_.begin()).mapped());
+    if (const Slice* slice = std::get_if<Slice>(&next)) {
+      add_slice(now, *slice);
+    } else {
+      keep(now, std::get<CapturedFrame>(std::move(next)));
+    }
+  }
+}
+
+void VenueWorker::add_slice(MonoTime now, const Slice& slice) {
+  slice_sender_.add(now, *plan_, slice, [&](const SendOrder& order) {
+    return twin_for(now, order) == TwinCover::Twin::kSilent ? without_twin(order.route) : order.route;
+  });
+}
+
+void VenueWorker::take(MonoTime now, CapturedFrame&& captured) {
+  if (const auto earlier = std::ranges::find(early_sounds_, captured.flow, &CapturedFrame::flow);
+      earlier != early_sounds_.end()) {
+    keep(now, std::move(*earlier));
+    early_sounds_.erase(earlier);
+  }
+  if (wait_for_picture(now, captured) <= now) return keep(now, std::move(captured));
+  early_sounds_.push_back(std::move(captured));
+}
+
+/// Until when. A sound waits only for a picture that is about to leave, and only with time in hand.
+MonoTime VenueWorker::wait_for_picture(MonoTime now, const CapturedFrame& captured) const {
+  const Source* sound = lookup(sources_, captured.flow);
+  if (sound == nullptr || sound->orders.empty() || sound->placed_as == captured.flow) return now;
+  const Source* picture = lookup(sources_, sound->placed_as);
+  if (picture == nullptr || picture->orders.empty() || picture->frames.has_any_from(captured.frame))
+    return now;
+
+  const Duration period = kit_.rate.period();
+  const Duration age = sound->config->intake + period / 4;
+  const MonoTime until = kit_.timebase.mono(kit_.rate.capture(captured.frame) + age);
+  const auto has_time = [&](const SendOrder& order) {
+    return order.has_room && std::ranges::all_of(order.route.lanes, [&](const Lane& lane) {
+             return until + easy_crossing_time(kit_.rate, {&lane.way, 1}) + period <=
+                    due(order, captured.frame);
+           });
+  };
+  const bool is_worth_it = picture->config->intake <= age && until <= now + period;
+  return is_worth_it && std::ranges::all_of(sound->orders, has_time) ? until : now;
+}
+
+/// Returns when the next must go.
+MonoTime VenueWorker::release_sounds(MonoTime now) {
+  MonoTime next = kNever;
+  for (auto sound = early_sounds_.begin(); sound != early_sounds_.end();) {
+    if (const MonoTime until = wait_for_picture(now, *sound); until > now) {
+      next = std::min(next, until);
+      ++sound;
+    } else {
+      keep(now, std::move(*sound));
+      sound = early_sounds_.erase(sound);
+    }
+  }
+  return next;
+}
+
+void VenueWorker::keep(MonoTime now, CapturedFrame&& captured) {
+  RecentFrames& frames = source_of(captured.flow).frames;
+  const bool far_ahead = captured.frame > plan_->show->rate.frame_at(kit_.timebase.show(now) + 1s);
+  const bool is_empty = !captured.grain && std::holds_alternative<std::monostate>(captured.unbuilt);
+  if (is_empty || far_ahead || frames.find(captured.frame) != nullptr) {
+    kit_.counters.add(Count::kFramesRefused);
+    return;
+  }
+  if (const ShowTime turn = plan_->show->rate.capture(captured.frame) - kMostAhead;
+      turn > kit_.timebase.show(now)) {
+    scanning_.emplace(turn, std::move(captured));
+    return;
+  }
+  signals_.post({captured.flow, captured.frame,
+                 kit_.timebase.show(now) - plan_->show->rate.capture(captured.frame), captured.bytes()});
+  if (slice_sender_.has_started(captured.flow, captured.frame) && build(captured)) {
+    captured.copies = slice_sender_.finish(now, captured.flow, captured.frame, captured.grain);
+    watch_slices(now, captured);
+  }
+  fill_orders(now, frames.add(std::move(captured)));
+}
+
+bool VenueWorker::build(CapturedFrame& captured) {
+  if (std::holds_alternative<std::monostate>(captured.unbuilt)) return captured.grain != nullptr;
+  if (const auto* pieces = std::get_if<Pieces>(&captured.unbuilt)) {
+    captured.grain = make_grain(kit_.pool, pieces->checksum(), pieces->parts());
+  } else if (const auto* label = std::get_if<SyntheticLabel>(&captured.unbuilt)) {
+    captured.grain = make_synthetic(kit_.pool, version_of(pack(*label)), *label);
+  } else {
+    const TestTone& tone = *std::get<std::shared_ptr<const TestTone>>(captured.unbuilt);
+    captured.grain = tone.make(kit_.pool, kit_.rate, captured.frame);
+  }
+  captured.unbuilt = {};
+  if (!captured.grain) kit_.counters.add(Count::kFramesRefused);
+  return captured.grain != nullptr;
+}
+
+MonoTime VenueWorker::due(const SendOrder& order, FrameNumber frame) const {
+  return kit_.timebase.mono(FrameTimeline(kit_.rate, frame, order.subscription.delay).due());
+}
+
+Transmission VenueWorker::transmission(const CapturedFrame& captured, MonoTime finish_by) {
+  return {.kind = PacketKind::kSource,
+          .flow = captured.flow,
+          .frame = captured.frame,
+          .grain = captured.grain,
+          .priority = Priority::kCarried,
+          .finish_by = finish_by};
+}
+
+void VenueWorker::fill_orders(MonoTime now, CapturedFrame& captured, bool is_late) {
+  const Source& source = source_of(captured.flow);
+  if (source.orders.empty()) return;
+  const Supply supply(kit_.rate, *source.config);
+  narrowed_.resize(std::max(narrowed_.size(), source.orders.size()));
+  boost::container::small_vector<Load, 2> loads;
+  const auto load_sent_by = [&](MonoTime time) {
+    return std::ranges::find(loads, time, [](const Load& load) { return load.transmission.finish_by; });
+  };
+  for (const SendOrder& order : source.orders) {
+    const MonoTime frame_due = due(order, captured.frame);
+    const MonoTime deadline = frame_due - order.route.soonest;
+    if (!order.subscription.covers(captured.frame) || order.route.lanes.empty() || deadline <= now) continue;
+    if (is_late && std::ranges::count(captured.copies, order.hub, &Copy::hub) == 0) {
+      if (const auto until =
+              BacklogPacer::held_until(kit_.rate, order, captured.frame, kit_.timebase.show(now))) {
+        send_in_turn(now, captured, order, *until);
+        continue;
+      }
+    }
+    if (!build(captured)) return;
+    Route& route = narrowed_[&order - source.orders.data()];
+    const TwinCover::Twin twin = twin_for(now, order);
+    route = order.route;
+    if (twin == TwinCover::Twin::kSilent) route = without_twin(std::move(route));
+    const bool is_heard = twin == TwinCover::Twin::kHeard;
+    if (is_heard) twin_cover_.fit(route, captured.flow, order.hub);
+    const Crossing crossing = route.narrow(supply, frame_due - now);
+    const Copy own(order.hub, route, now + crossing.pacing);
+    const auto sent = std::ranges::find_if(
+        captured.copies, [&](const Copy& copy) { return copy.serves(order, frame_due, own); });
+    auto joined = sent != captured.copies.end() ? load_sent_by(sent->sent_by) : loads.end();
+    if (joined == loads.end()) joined = load_sent_by(own.sent_by);
+    const bool is_new = joined == loads.end();
+    Load& load = is_new ? loads.emplace_back(Load{transmission(captured, own.sent_by)}) : *joined;
+    const Duration spare = spare_of(route, order.subscription.priority, kit_.rate, frame_due - now);
+    load.transmission.spare = is_new ? spare : std::min(load.transmission.spare, spare);
+    load.has_room = load.has_room && order.has_room;
+    load.transmission.deadline = std::max(load.transmission.deadline, deadline);
+    load.transmission.priority = std::min(load.transmission.priority, order.subscription.priority);
+    if (sent == captured.copies.end()) {
+      const bool is_covered = is_heard && route.part != Part::kAllRows;
+      const bool is_thin = !is_late && goes_thin(now, captured, order, own);
+      load.legs.push_back({&route, is_thin                         ? Backing::kSecondCopy
+                                   : is_covered && !route.is_apart ? Backing::kTwinCovers
+                                                                   : Backing::kNone});
+      captured.copies.emplace_back(own).is_thin = is_thin;
+      if (twin_link_.exists()) {
+        const Spread spread = !route.is_apart ? Spread::kAllPaths
+                              : is_heard      ? Spread::kApartInTurn
+                                              : Spread::kApart;
+        load.watches.push_back(
+            {.dispatch = {captured.frame, captured.flow, order.hub, captured.grain->version, spread,
+                          order.route.covers_two_paths},
+             .cover_at = is_covered ? own.sent_by + std::min(spare, kit_.rate.period() / 2) : kNever,
+             .is_in_time = is_in_time(route, supply, frame_due - now)});
+      }
+    } else if (sent->part != Part::kAllRows && route.part == Part::kAllRows &&
+               twin != TwinCover::Twin::kSilent) {
+      const Shape shape(captured.grain->bytes, captured.grain->symbol_bytes);
+      std::ranges::copy(top_up(route, std::exchange(sent->part, Part::kAllRows), shape, turn_of(load)),
+                        std::back_inserter(load.top_ups));
+    }
+  }
+  for (Load& load : loads) {
+    load.transmission.run_ahead = (load.transmission.finish_by - now) / 3;
+    if (load.legs.empty() && load.top_ups.empty()) continue;
+    const Id carrier = send(load);
+    for (TwinCover::Watch& watch : load.watches) {
+      watch.carrier = carrier;
+      twin_cover_.watch(watch);
+    }
+  }
+}
+
+/// Cover comes in bursts, so it is not counted on where the paths or this thread have no room for them.
+TwinCover::Twin VenueWorker::twin_for(MonoTime now, const SendOrder& order) const {
+  const bool may_cover = order.route.part != Part::kAllRows && order.route.protection == Protection::kCoded &&
+                         order.route.cover != Cover::kLossOnly && order.has_room && order.has_room_to_cover &&
+                         !is_overloaded(now);
+  return may_cover ? twin_cover_.twin(now) : TwinCover::Twin::kUnheard;
+}
+
+void VenueWorker::watch_slices(MonoTime now, const CapturedFrame& captured) {
+  if (!twin_link_.exists()) return;
+  for (const Copy& copy : captured.copies) {
+    const auto counts_on_twin = [&](const SendOrder& order) {
+      return order.hub == copy.hub && twin_for(now, order) != TwinCover::Twin::kUnheard;
+    };
+    const bool is_covered =
+        copy.part != Part::kAllRows && std::ranges::any_of(source_of(captured.flow).orders, counts_on_twin);
+    const Spread spread = copy.part == Part::kAllRows ? Spread::kAllPaths : Spread::kApart;
+    twin_cover_.watch({{captured.frame, captured.flow, copy.hub, captured.grain->version, spread},
+                       captured.flow,
+                       is_covered ? copy.sent_by : kNever});
+  }
+}
+
+bool VenueWorker::goes_thin(MonoTime now, const CapturedFrame& captured, const SendOrder& order,
+                            const Copy& copy) {
+  const Route& route = order.route;
+  const Source& source = source_of(captured.flow);
+  if (order.subscription.priority != Priority::kOnAir || route.part != Part::kAllRows || !order.has_room ||
+      !order.has_room_to_cover || route.covers_two_paths || route.cover == Cover::kLossOnly ||
+      std::ranges::any_of(route.lanes, &Lane::is_in_doubt) || is_overloaded(now))
+    return false;
+  // Every replica that it is to serve must be able to fetch from whichever holders have it whole.
+  const auto reaches_all = [&](const SendOrder& each) {
+    return each.hub != order.hub || !each.subscription.covers(captured.frame) ||
+           std::ranges::all_of(copy.holders,
+                               [&](Id holder) { return std::ranges::count(each.within_reach, holder) > 0; });
+  };
+  if (std::ranges::count(captured.copies, order.hub, &Copy::hub) > 0 ||
+      !std::ranges::all_of(source.orders, reaches_all))
+    return false;
+  std::map<Path, Duration> by_path;
+  for (const Lane& lane : route.lanes) by_path[lane.path] = std::max(by_path[lane.path], lane.way);
+  std::vector<Duration> ways;
+  ways.reserve(by_path.size());
+  for (const auto& [path, way] : by_path) ways.push_back(way);
+  if (!may_go_thin(*plan_->show, *source.config, due(order, captured.frame) - now, ways)) return false;
+  const bool is_thin = second_copies_.may_be_thin(now, captured.flow, order.hub);
+  second_copies_.await(now, {captured.frame, captured.flow, order.hub}, copy.holders,
+                       copy.sent_by + time_for_receipts(kit_.rate, ways), is_thin);
+  return is_thin;
+}
+
+void VenueWorker::send_again(MonoTime now, CapturedFrame& captured, Id hub, bool is_late) {
+  Copies& copies = captured.copies;
+  const auto is_lost = [&](const Copy& each) { return each.hub == hub; };
+  copies.erase(std::remove_if(copies.begin(), copies.end(), is_lost), copies.end());
+  fill_orders(now, captured, is_late);
+}
+
+void VenueWorker::step_sender(MonoTime now) {
+  const auto is_sending = [&](const TwinCover::Watch& watch) {
+    const Site* hub = lookup(plan_->show->sites, watch.dispatch.hub);
+    return hub != nullptr && std::ranges::any_of(hub->routers, [&](Id router) {
+             return sender_.is_sending(watch.carrier, watch.dispatch.frame, router);
+           });
+  };
+  twin_link_.tell(now, twin_cover_.note_steps(now, sender_.step(now), is_sending));
+}
+
+/// Sends the rows that were the twin's to send, by whichever paths are still in time.
+void VenueWorker::cover(MonoTime now, const Dispatch& dispatch) {
+  Source& source = source_of(dispatch.flow);
+  CapturedFrame* captured = source.frames.find(dispatch.frame);
+  if (captured == nullptr || source.config == nullptr) return;
+  const auto is_open = [&](const SendOrder& order) {
+    return order.hub == dispatch.hub && order.subscription.covers(dispatch.frame) &&
+           !order.route.lanes.empty() && due(order, dispatch.frame) - order.route.soonest > now;
+  };
+  const auto order = std::ranges::find_if(source.orders, is_open);
+  if (order == source.orders.end()) return;
+  const bool is_first = plan_->show->sites.at(source.config->site).gateways[0] == kit_.self;
+  Route route = without_twin(order->route);
+  route.part = is_first ? Part::kOddRows : Part::kEvenRows;
+  const MonoTime frame_due = due(*order, dispatch.frame);
+  const Crossing crossing = route.narrow({kit_.rate, *source.config}, frame_due - now);
+  Load load{transmission(*captured, now + crossing.pacing), {{&route, Backing::kTwinCovers}}};
+  load.transmission.priority = order->subscription.priority;
+  load.transmission.deadline = frame_due - route.soonest;
+  load.transmission.spare = spare_of(route, order->subscription.priority, kit_.rate, frame_due - now);
+  send(load);
+}
+
+/// A sound's is its picture's, so that their rows take the same lanes. So do all frames of a few packets,
+/// which then share batches, unless the paths are full and need the load spread as evenly as can be.
+std::uint64_t VenueWorker::turn_of(const Load& load) {
+  constexpr std::size_t kMostSharingPackets = 4;
+  const Transmission& transmission = load.transmission;
+  const Id placed_as = source_of(transmission.flow).placed_as;
+  const Source* picture = lookup(sources_, placed_as);
+  const bool shares_batches = load.has_room && picture != nullptr && picture->config != nullptr &&
+                              usual_shape(*plan_->show, *picture->config).symbols <= kMostSharingPackets;
+  return transmission.frame + (shares_batches ? 0 : static_cast<std::uint32_t>(placed_as));
+}
+
+std::vector<SymbolGroup> VenueWorker::deal(const Load& load, const Shape& shape, std::uint64_t turn) {
+  shares_ = load.top_ups;
+  RowTrade trade;
+  trade.add_copy(shares_, {});
+  for (const auto& [route, backing] : load.legs) {
+    const std::vector<RowShare> copy = allot_rows(*route, shape, turn, backing);
+    trade.add_copy(copy, route->first_replica);
+    shares_.insert(shares_.end(), copy.begin(), copy.end());
+  }
+  if (shape.is_spaced) return group_symbols(shares_, shape, 1, trade);
+  auto groups =
+      interleave(shares_, shape, load.transmission.grain->symbol_bytes, trade, sender_.spare_groups());
+  for (const Load::Leg& leg : load.legs) add_scouts(groups, *leg.route);
+  return groups;
+}
+
+Id VenueWorker::send(Load& load) {
+  Transmission& transmission = load.transmission;
+  std::size_t packets = 0;
+  const auto groups_for = [&](const Shape& shape) {
+    auto groups = deal(load, shape, turn_of(load));
+    packets = packets_in(groups);
+    return groups;
+  };
+  const Shape shape(transmission.grain->bytes, transmission.grain->symbol_bytes);
+  const Id picture = source_of(transmission.flow).placed_as;
+  // A full queue has room only at the start of a period, which a sound that goes alone has to itself.
+  const bool may_ride = picture != transmission.flow && shape.rows_in_a_run() > 1 && load.has_room &&
+                        sender_.could_take(picture, transmission);
+  const Id flow = transmission.flow;
+  const bool rides = may_ride && sender_.add_rider(picture, transmission, groups_for(shape.spaced()));
+  if (!rides) {
+    transmission.groups = groups_for(shape);
+    sender_.add(std::move(transmission));
+  }
+  resend_credit_packets_ += kResendShare * static_cast<double>(packets);
+  return rides ? picture : flow;
+}
+
+void VenueWorker::serve(MonoTime now, Resend request) {
+  const Nack& nack = request.nack;
+  SendOrder& order = request.order;
+  CapturedFrame* captured = source_of(nack.flow).frames.find(nack.frame);
+  const MonoTime frame_due = due(order, nack.frame);
+  const MonoTime deadline = frame_due - order.route.soonest;
+  if (captured == nullptr || deadline <= now) return;
+  // A router cannot tell a frame that is lost from one that waits its turn in a backlog, or has only just had
+  // it.
+  const auto copy = std::ranges::find(captured->copies, order.hub, &Copy::hub);
+  const bool is_too_soon = copy == captured->copies.end() ? next_turns_.contains(nack.flow)
+                                                          : now < copy->soonest_nack(order.route);
+  if (is_too_soon || !build(*captured)) return;
+
+  const Crossing crossing = order.route.narrow(Supply::whole(kit_.rate), frame_due - now);
+  SymbolGroup group{nack.fill(*captured->grain), order.route.lanes};
+  const std::size_t symbols = captured->grain->symbols.size();
+  const std::size_t repair = group.indexes.size() * group.lanes.size();
+  // Where much is missing, a new copy costs less, serves all in the hub, and is paced behind the live frames.
+  const bool is_new_copy = repair > std::max(2 * symbols, kFewPackets);
+  const std::size_t packets = is_new_copy ? symbols : repair;
+  const bool is_first = std::ranges::count(captured->resent_to, order.hub) == 0;
+  const std::size_t kept = is_first ? 0 : kResendsKeptInHand * packets;
+  if (static_cast<double>(packets + kept) > resend_credit_packets_) return;
+  if (is_first) captured->resent_to.push_back(order.hub);
+  resend_credit_packets_ -= static_cast<double>(packets);
+  kit_.counters.add(Count::kPacketsResent, packets);
+  if (is_new_copy) return send_again(now, *captured, order.hub, true);
+
+  Transmission load = transmission(*captured, now + crossing.pacing);
+  load.priority = order.subscription.priority;
+  load.deadline = deadline;
+  load.spare = spare_of(order.route, load.priority, kit_.rate, frame_due - now);
+  load.groups = {std::move(group)};
+  sender_.add(std::move(load));
+}
+
+}  // namespace framelock
