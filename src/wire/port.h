@@ -11,7 +11,7 @@
 namespace framelock {
 
 /// The first byte of every packet. A node speaks one version, and so a show runs one.
-inline constexpr std::uint8_t kWireVersion = 7;
+inline constexpr std::uint8_t kWireVersion = 8;
 
 /// Paths between sites count from 1. Path 0 is the network inside a site.
 using Path = std::uint8_t;
