@@ -71,7 +71,7 @@ else()
   add_mutants(schedule_sim schedule)
   add_mutants(whole_show shows)
   add_mutants(as_run_sim log)
-  foreach(release b50d400b b9467431)
+  foreach(release b50d400b b9467431 cf23888f)
     add_test(NAME LiveStoredShow.${release} COMMAND python3 -B setup/stored_show.py $<TARGET_FILE:framelock>
       store/fixtures/whole-show-${release}.tar.xz WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
     set_tests_properties(LiveStoredShow.${release} PROPERTIES LABELS setup RUN_SERIAL ON PROCESSORS 2 TIMEOUT 180)

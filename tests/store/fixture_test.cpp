@@ -16,7 +16,7 @@ namespace framelock::schedule {
 namespace {
 
 const std::filesystem::path kFixtures = SOURCE_DIR "/tests/store/fixtures";
-constexpr int kLastReleasedVersion = 6;
+constexpr int kLastReleasedVersion = 7;
 const Id kProduction = id_of("world");
 const Id kOutput = id_of("world/out1");
 const Id kSplit = id_of("world/out2");
