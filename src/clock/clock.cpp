@@ -102,9 +102,9 @@ std::map<Id, Duration> Clock::probing(MonoTime now) const {
 
 std::optional<ClockReport> Clock::report(MonoTime now, ShowTime host, const NodeConfig& peer) const {
   if (!gives_time(self(), peer)) return std::nullopt;
-  if (!timebase_.locked) return ClockReport{host};
-  return ClockReport{host,
-                     OnAir{timebase_.show(now), steady_skew_, timebase_.error, locked_since_, confirmed_}};
+  if (!timebase_.locked) return ClockReport{host, std::nullopt, host_lost_};
+  return ClockReport{
+      host, OnAir{timebase_.show(now), steady_skew_, timebase_.error, locked_since_, confirmed_}, host_lost_};
 }
 
 void Clock::hear(const NodeConfig& peer, Session session, Path path, const Exchange& exchange,
@@ -259,19 +259,24 @@ void Clock::note_offsets(MonoTime now) {
 std::vector<Opinion> Clock::follow_host_jumps(MonoTime now, const Opinion& own_host) {
   std::vector<Opinion> jumps;
   if (!timebase_.locked) return jumps;
-  if (self().timekeeper) jumps.push_back({host_jump_.follow(now, own_host.offset)});
+  if (self().timekeeper) jumps.push_back({host_jump_.follow(now, own_host.offset + to_seconds(host_lost_))});
   for (const Id id : other_timekeepers_) {
     Source* source = lookup(sources_, id);
     if (source == nullptr || now - source->heard > kSourceLife) continue;
     if (const auto heeded = opinion(now, id, {.time = source->report.host}))
-      jumps.push_back({source->host_jump.follow(now, heeded->offset)});
+      jumps.push_back({source->host_jump.follow(now, heeded->offset + to_seconds(source->report.host_lost))});
   }
   return jumps;
 }
 
 /// Its own crystal has stood still, or leapt. What is too much to slew out needs a new lock.
-void Clock::make_up(MonoTime now, double missed) {
+void Clock::make_up(MonoTime now, ShowTime host, double missed) {
   timebase_.show_origin += from_seconds(missed);
+  // A host clock that stood still too is now known to be wrong, and must not bear out the next to be paused.
+  if (self().timekeeper) {
+    const double behind = -host_jump_.follow(now, to_seconds(host + host_lost_ - timebase_.show(now)));
+    host_lost_ += from_seconds(std::clamp(behind, std::min(missed, 0.0), std::max(missed, 0.0)));
+  }
   made_up_at_ = now;
   if (std::chrono::abs(timebase_.show(now) - aired_.show(now)) > kGrossError) let_go(now);
 }
@@ -404,7 +409,7 @@ void Clock::set_time(MonoTime now, ShowTime host) {
   if (const double missed =
           time_missed(found.jumps, self().timekeeper, follow_host_jumps(now, found.own_host), timekeepers);
       missed != 0) {
-    make_up(now, missed);
+    make_up(now, host, missed);
     if (!timebase_.locked) return;
     found = survey(now, host);
   }

@@ -102,7 +102,7 @@ class Clock {
   bool blame_queues(MonoTime now);
   std::optional<Opinion> opinion(MonoTime now, Id peer, const OnAir& said) const;
   Survey survey(MonoTime now, ShowTime host) const;
-  void make_up(MonoTime now, double missed);
+  void make_up(MonoTime now, ShowTime host, double missed);
   void note_offsets(MonoTime now);
   std::vector<Opinion> follow_host_jumps(MonoTime now, const Opinion& own_host);
   void set_time(MonoTime now, ShowTime host);
@@ -134,6 +134,7 @@ class Clock {
   ClockState state_;
   HostRate host_rate_;
   HostJump host_jump_;
+  Duration host_lost_{};  ///< As in ClockReport.
   double steady_skew_ = 0;
   ShowTime locked_since_;
   bool confirmed_ = false;              ///< As in OnAir.

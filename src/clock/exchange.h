@@ -32,6 +32,8 @@ struct OnAir {
 struct ClockReport {
   ShowTime host;
   std::optional<OnAir> on_air;
+  /// All the time that this node has had to make up, and that its host clock had lost too.
+  Duration host_lost{};
 };
 
 }  // namespace framelock

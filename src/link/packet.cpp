@@ -23,8 +23,9 @@ bool sane(ShowTime time) { return time > ShowTime(-24h) && time < ShowTime(Durat
 
 bool sane(const ClockReport& report) {
   const auto& on_air = report.on_air;
-  return sane(report.host) && (!on_air || (sane(on_air->time) && std::abs(on_air->skew) < 0.01 &&
-                                           on_air->error >= 0s && on_air->error < 1'000'000h));
+  return sane(report.host) && sane(MonoTime(report.host_lost)) &&
+         (!on_air || (sane(on_air->time) && std::abs(on_air->skew) < 0.01 && on_air->error >= 0s &&
+                      on_air->error < 1'000'000h));
 }
 
 bool sane(const Probe& probe) {

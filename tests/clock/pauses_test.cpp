@@ -116,6 +116,26 @@ TEST(ClockPauses, EveryTimekeeperOfOneHubInTurnWhileTheShowIsApartFromItsHosts) 
   }
 }
 
+TEST(ClockPauses, MostTimekeepersInTurnThoughTheirHostsLoseThatTimeToo) {
+  const Names paused{"london/r1", "london/r2"};
+  for (const Duration length : {10ms, 30ms, 60ms, 300ms}) {
+    for (const Duration apart : {1500ms, 3000ms, 6000ms}) {
+      for (const bool is_third_dead : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} ms, {} ms apart, {}", to_ms(length), to_ms(apart), is_third_dead));
+        Paused rig(small_show());
+        if (is_third_dead) rig.machine("london/r3").kill();
+        rig.world.run_for(5s);
+        for (const std::string& name : paused) {
+          rig.pause({name}, length, false);
+          EXPECT_LT(rig.worst_but(paused, apart), 2);
+        }
+        // It steers toward its hosts meanwhile, by 0.1 ms a second.
+        EXPECT_LT(rig.worst_but(paused, 10s), 3);
+      }
+    }
+  }
+}
+
 TEST(ClockPauses, MostTimekeepersAtOnceAreOutvotedByTheHosts) {
   const Names most{"london/r1", "london/r2", "madrid/r1"};
   Paused rig;
