@@ -76,6 +76,30 @@ TEST(Nodes, AFrozenReceiverSkipsToThePresent) {
   }
 }
 
+TEST(Nodes, AReceiverThatWakesInTimeForAFrameSendsItThoughItHasMissedTheLast) {
+  const auto skipped_if_woken = [](Duration late) {
+    Fabric fabric({.mbps = 2});
+    const auto skipped = [&] {
+      return fabric.sum("a/receiver", "output_frames_total", {{"kind", "skipped"}, {"output", "one/out1"}});
+    };
+    const Rate rate = fabric.show->rate;
+    const Output& output = fabric.show->outputs.at(id_of("one/out1"));
+    fabric.run_to(0s);
+    const ShowTime playout = fabric.show->productions.at(output.production)
+                                 .timeline(rate, rate.frame_at(fabric.world.now()))
+                                 .playout(output.deliveries.front().window);
+    fabric.world.run_until(playout - 2ms);
+    fabric.world.machine(id_of("a/receiver")).pause();
+    fabric.world.run_until(playout + rate.period() + late);
+    fabric.world.machine(id_of("a/receiver")).resume();
+    fabric.run_to(1s);
+    return skipped();
+  };
+  EXPECT_EQ(skipped_if_woken(3ms), 1);
+  EXPECT_EQ(skipped_if_woken(8ms), 1);
+  EXPECT_EQ(skipped_if_woken(10ms), 2);
+}
+
 TEST(Nodes, AShowThatStartsWellBlamesNoCamera) {
   Fabric fabric({.mbps = 2});
   EXPECT_EQ(fabric.first_alarm("a/r", "camera_late", 1s), "");
