@@ -10,6 +10,15 @@
 namespace framelock::drill {
 namespace {
 
+TEST(StallWatch, DatesAStallFromWhenItsCoreLastRan) {
+  const ShowTime slept(1h);
+  EXPECT_FALSE(StallWatch::stall_in({slept, slept + 6ms}));
+  const Span stall = StallWatch::stall_in({slept, slept + 22ms}).value();
+  EXPECT_TRUE(stall.overlaps({slept - 200ms, slept + 680us})) << "a frame that fell due during the sleep";
+  EXPECT_FALSE(stall.overlaps({slept - 200ms, slept - 1us}));
+  EXPECT_EQ(stall.end, slept + 22ms);
+}
+
 TEST(LiveStallWatch, SeesAStopOfTheWholeProcess) {
   StallWatch watch;
   if (!watch.real_time()) GTEST_SKIP() << "It needs the right to real-time priority.";

@@ -47,20 +47,26 @@ StallWatch::StallWatch() {
   }
 }
 
+std::optional<Span> StallWatch::stall_in(Span sleep) {
+  // The core may have stopped at any time since it was last seen to run.
+  return sleep.end - sleep.begin > kSleep + kStall ? std::optional(sleep) : std::nullopt;
+}
+
 void StallWatch::watch_core(const std::stop_token& stop) {
   RunQueueClock run_queue;
   run_queue.take_wait();
   // A wait just before the kernel's count is read falls in the next sleep's time, so it comes off that too.
   Duration last_wait{};
   for (ShowTime woke = true_time(); !stop.stop_requested();) {
-    const ShowTime wanted = woke + kSleep;
+    const ShowTime slept = woke;
     std::this_thread::sleep_for(kSleep);
     woke = true_time();
     const Duration wait = run_queue.take_wait();
     const ShowTime woken = woke - wait - std::exchange(last_wait, wait);
-    if (woken - wanted <= kStall) continue;
+    const std::optional<Span> stall = stall_in({slept, woken});
+    if (!stall) continue;
     const std::scoped_lock lock(mutex_);
-    stalls_.push_back({wanted, woken});
+    stalls_.push_back(*stall);
     // Waiting for the lock is no fault of the machine's.
     woke = true_time();
   }

@@ -17,6 +17,8 @@ class StallWatch {
   bool real_time() const { return real_time_; }
   /// Those since the last call, merged over the cores.
   std::vector<Span> take_stalls();
+  /// What one of a thread's short sleeps shows.
+  static std::optional<Span> stall_in(Span sleep);
 
  private:
   void watch_core(const std::stop_token& stop);
