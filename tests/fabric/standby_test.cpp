@@ -82,6 +82,30 @@ TEST_P(Standby, NoFrameIsLostToAFaultOfEitherReplicaAmidCuts) {
   }
 }
 
+/// Frames of 1 Mbit/s are too small for receipts.
+TEST(StandbyOnASlowLan, NoFrameIsLostToARouterThatDiesOrKeepsStalling) {
+  std::string stalls;
+  for (int stall = 0; stall < 15; ++stall)
+    stalls += fmt::format(R"({{ at_s = {}, for_s = 0.095, node = "a/r3", do = "pause" }},)", 1 + stall * 0.1);
+  for (const std::string lan : {R"("delay", inbound = true, extra_ms = 1.5)", R"("jitter", extra_ms = 3)"}) {
+    for (const std::string& fault :
+         {stalls, std::string(R"({ at_s = 1.5, node = "a/r3", do = "kill" })"),
+          std::string(R"({ at_s = 1, node = "a/r3", do = "loss", loss = 0.3 })")}) {
+      for (const double mbps : {1.0, 10.0}) {
+        SCOPED_TRACE(fmt::format("{} at {} Mbit/s: {}", lan, mbps, fault));
+        Fabric fabric({.seconds = 3,
+                       .mbps = mbps,
+                       .cameras = 8,
+                       .network = "",
+                       .events = fmt::format(R"({{ at_s = 0, node = "a", do = {} }}, {})", lan, fault),
+                       .more_productions = R"({ name = "three", venues = ["v1"], outputs = 8 })"});
+        EXPECT_EQ(fabric.first_alarm("a/r", "camera_late", 1s), "");
+        EXPECT_EQ(fabric.finish().repeats, 0);
+      }
+    }
+  }
+}
+
 /// Plays the scene, and returns how long after its start each cut of one/out1 was acknowledged.
 std::vector<Duration> cuts_without_a_repeat(const Scene& scene) {
   Fabric fabric(scene);

@@ -11,11 +11,13 @@ class WatchingTheLan : public testing::Test {
  protected:
   void run_for(Duration span, Duration one, Duration other, bool is_other_up = true) {
     const std::array<PathHealth, 2> neighbours{
-        {{.up = true, .way_in = one}, {.up = is_other_up, .way_in = other}}};
+        {{.up = true, .delay = length, .way_in = length + one},
+         {.up = is_other_up, .delay = length, .way_in = length + other}}};
     for (const MonoTime end = now + span; now < end; now += 20ms) watch.update(now, neighbours, false);
   }
 
   LanWatch watch;
+  Duration length{};  ///< One way, with no wait.
   MonoTime now{1h};
 };
 
@@ -43,6 +45,25 @@ TEST_F(WatchingTheLan, AWaitNowAndThenIsNot) {
     ASSERT_FALSE(watch.is_crowded());
     run_for(100ms, 0ms, 0ms);
   }
+}
+
+TEST_F(WatchingTheLan, ALongLanIsNotUnlessPacketsWaitAsWell) {
+  length = 3ms;
+  run_for(1s, 0ms, 0ms);
+  EXPECT_FALSE(watch.is_crowded());
+  run_for(1s, 2ms, 2ms);
+  EXPECT_TRUE(watch.is_crowded());
+  EXPECT_EQ(watch.wait(), 2ms);
+}
+
+TEST_F(WatchingTheLan, WaitsAloneAreNoProofThatTheRouterLacksRoom) {
+  run_for(1s, 8ms, 9ms);
+  EXPECT_FALSE(watch.lacks_room());
+  watch.update(now, std::array<PathHealth, 2>{{{.up = true}, {.up = true}}}, true);
+  run_for(900ms, 8ms, 9ms);
+  EXPECT_TRUE(watch.lacks_room());
+  run_for(200ms, 8ms, 9ms);
+  EXPECT_FALSE(watch.lacks_room());
 }
 
 TEST_F(WatchingTheLan, OneSlowNeighbourIsNot) {

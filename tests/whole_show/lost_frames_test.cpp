@@ -1,4 +1,5 @@
-// Known bugs in which one fault costs frames. Each scene is clean with either half of its trouble alone.
+// One fault beside a standing trouble, of which most are known bugs. Each scene is clean with either half of
+// its trouble alone.
 #include <gtest/gtest-spi.h>
 
 #include "sim/show/play.h"
@@ -45,12 +46,15 @@ TEST(KnownBug, ALossyRouterCostsNoFrameAtAPortWithRoomForUnderTwoCopies) {
        .fault = R"(do = "loss", loss = 0.3)"});
 }
 
-TEST(KnownBug, ASlowRouterCostsNoFrameWhereEveryRoutersPortHasJitter) {
-  expect_to_lose_frames_only_to_both({.outputs = 8,
-                                      .mbps = 30,
-                                      .takes_a_minute = 2400,
-                                      .standing = R"(do = "jitter", node = "a", extra_ms = 1)",
-                                      .fault = R"(do = "delay", extra_ms = 40)"});
+TEST(OneRouter, ThatIsSlowCostsNoFrameWhereEveryRoutersPortHasJitter) {
+  const Troubled scene{.outputs = 8,
+                       .mbps = 30,
+                       .takes_a_minute = 2400,
+                       .standing = R"(do = "jitter", node = "a", extra_ms = 1)",
+                       .fault = R"(do = "delay", extra_ms = 40)"};
+  EXPECT_EQ(scene.repeats(true, false), 0);
+  EXPECT_EQ(scene.repeats(false, true), 0);
+  EXPECT_EQ(scene.repeats(true, true), 0);
 }
 
 /// The standby sends each small frame as four copies. Many seeds lose a frame.
