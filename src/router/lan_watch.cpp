@@ -27,9 +27,7 @@ void LanWatch::update(MonoTime now, std::span<const PathHealth> neighbours, bool
   if (const Duration span = now - std::exchange(last_update_, now); span < kStop)
     mean_wait_ += scaled(std::min(wait_, kLongWait) - mean_wait_, to_seconds(span) / to_seconds(kMemory));
   if (mean_wait_ > kCrowdedWait || is_full) crowded_until_ = now + kHold;
-  if (is_full) full_until_ = now + kHold;
   is_crowded_ = has_witnesses && now < crowded_until_;
-  lacks_room_ = has_witnesses && now < full_until_;
 }
 
 }  // namespace framelock

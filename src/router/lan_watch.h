@@ -17,17 +17,13 @@ class LanWatch {
   /// How long the latest packets waited, which may be chance.
   Duration wait() const { return wait_; }
   bool is_crowded() const { return is_crowded_; }
-  /// This router has lately been full. Waits on the LAN alone do not prove that, since jitter looks the same.
-  bool lacks_room() const { return lacks_room_; }
 
  private:
   Duration wait_{};
   Duration mean_wait_{};
   MonoTime last_update_;
   MonoTime crowded_until_;
-  MonoTime full_until_;
   bool is_crowded_ = false;
-  bool lacks_room_ = false;
 };
 
 }  // namespace framelock

@@ -56,16 +56,6 @@ TEST_F(WatchingTheLan, ALongLanIsNotUnlessPacketsWaitAsWell) {
   EXPECT_EQ(watch.wait(), 2ms);
 }
 
-TEST_F(WatchingTheLan, WaitsAloneAreNoProofThatTheRouterLacksRoom) {
-  run_for(1s, 8ms, 9ms);
-  EXPECT_FALSE(watch.lacks_room());
-  watch.update(now, std::array<PathHealth, 2>{{{.up = true}, {.up = true}}}, true);
-  run_for(900ms, 8ms, 9ms);
-  EXPECT_TRUE(watch.lacks_room());
-  run_for(200ms, 8ms, 9ms);
-  EXPECT_FALSE(watch.lacks_room());
-}
-
 TEST_F(WatchingTheLan, OneSlowNeighbourIsNot) {
   run_for(1s, 80ms, 0ms);
   EXPECT_FALSE(watch.is_crowded());
