@@ -209,9 +209,16 @@ The last column names what a later entry has replaced.
 | [match-test](match-test.md) | An hour of faults on 48 machines, judged only by the RTP that comes out. | |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Four drills before and after the fixes of 5.0.0. | |
 | [what-the-bug-round-cost](what-the-bug-round-cost.md) | Five drills before and after the whole round of fixes, and the failures that are not explained. | |
+| [lane-clock](lane-clock.md) | Cores of their own for live tests, and a clock that stands still while the host has stopped one. | |
+| [set-aside](set-aside.md) | Carriers, groups, teams, backups and upgrades on air, which never passed the whole check, and their entries. | |
 
 | bugs | |
 | --- | --- |
+| [slow-lan-turns-the-standby-off](bug-slow-lan-turns-the-standby-off.md) | A LAN of 1.2 ms turned the standby off. |
+| [timekeepers-paused-in-turn](bug-timekeepers-paused-in-turn.md) | Two timekeepers that were paused in turn moved the show. |
+| [woken-receiver-skips-a-frame](bug-woken-receiver-skips-a-frame.md) | A woken receiver skipped a frame that it was in time for. |
+| [stall-is-dated-too-late](bug-stall-is-dated-too-late.md) | A drill dated a stall up to 1 ms too late. |
+| [reload-takes-a-signal-for-a-timeout](bug-reload-takes-a-signal-for-a-timeout.md) | `reload` took an interrupted wait for a timeout. |
 | [a-borrowed-layer-ends-a-salvo](bug-a-borrowed-layer-ends-a-salvo.md) | A forced file ended a salvo that named nothing which it removed. |
 | [a-forced-file-leaves-an-output-frozen](bug-a-forced-file-leaves-an-output-frozen.md) | A forced file left an output on the camera that it had removed. |
 | [a-former-follower-keeps-a-broken-salvo](bug-a-former-follower-keeps-a-broken-salvo.md) | A former follower airs a salvo that was called off (open). |
