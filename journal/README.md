@@ -214,6 +214,7 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [apply-mixes-up-sdp-files](bug-apply-mixes-up-sdp-files.md) | An `apply` mixed up SDP files, or ended both twin receivers. |
 | [slow-lan-turns-the-standby-off](bug-slow-lan-turns-the-standby-off.md) | A LAN of 1.2 ms turned the standby off. |
 | [timekeepers-paused-in-turn](bug-timekeepers-paused-in-turn.md) | Two timekeepers that were paused in turn moved the show. |
 | [woken-receiver-skips-a-frame](bug-woken-receiver-skips-a-frame.md) | A woken receiver skipped a frame that it was in time for. |

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <deque>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "io/descriptor.h"
@@ -105,28 +106,31 @@ class Sender final : public ServiceLoop {
     return in_use != nullptr ? *in_use : show();
   }
 
-  /// Each flow's destinations are those of the show that it is on.
-  Delivery delivery_of(const framelock::Output& output) const {
-    Delivery delivery = *output.delivery_to(self());
+  /// The output as it is being sent: each flow has the destinations of the show that it is on, at a twin too.
+  framelock::Output as_sent(framelock::Output output) const {
     for (const Id flow : output.flows()) {
       if (&show_of(flow) == &show()) continue;
       const auto is_its_own = [&](const RtpOutput& setting) { return setting.flow == flow; };
-      const auto place = std::ranges::find_if(delivery.rtp, is_its_own) - delivery.rtp.begin();
-      std::erase_if(delivery.rtp, is_its_own);
-      std::ranges::copy_if(show_of(flow).outputs.at(output.id).delivery_to(self())->rtp,
-                           std::inserter(delivery.rtp, delivery.rtp.begin() + place), is_its_own);
+      for (Delivery& delivery : output.deliveries) {
+        const auto place = std::ranges::find_if(delivery.rtp, is_its_own) - delivery.rtp.begin();
+        std::erase_if(delivery.rtp, is_its_own);
+        if (const Delivery* in_use = show_of(flow).outputs.at(output.id).delivery_to(delivery.receiver))
+          std::ranges::copy_if(in_use->rtp, std::inserter(delivery.rtp, delivery.rtp.begin() + place),
+                               is_its_own);
+      }
     }
-    return delivery;
+    return output;
   }
 
-  /// Unless the show is new, only the sessions that get a new stream are set up again.
+  /// Unless the show is new, only the sessions of outputs that have new settings are set up again.
   void make_streams(bool is_show_new) {
     std::map<Key, Destination> kept;
     Sessions sessions;
     std::vector<Key> added;
     for (const auto& [id, output] : show().outputs) {
       if (std::ranges::none_of(output.flows(), [&](Id flow) { return flows_.contains(flow); })) continue;
-      const Delivery delivery = delivery_of(output);
+      const framelock::Output sent = as_sent(output);
+      const Delivery& delivery = *sent.delivery_to(self());
       for (const RtpOutput& setting : delivery.rtp) {
         const OutputFlow& flow = show().output_flows.at(setting.flow);
         const Key key({id, flow.essence, flow.level}, {setting.layers, setting.from});
@@ -141,7 +145,7 @@ class Sender final : public ServiceLoop {
         stream.set_session(is_shared ? output.first_name : "");
         Session& session = sessions[{id, setting.sdp}];
         session.streams.push_back(&stream);
-        session.has_changed |= is_new || is_show_new;
+        session.has_changed |= is_show_new || with_new_settings_.contains(id);
       }
     }
     for (auto& [key, old] : sessions_) {
@@ -187,9 +191,14 @@ class Sender final : public ServiceLoop {
       origins.insert(origins.end(), stream->origins().begin(), stream->origins().end());
     }
     if (!session.error.empty() || is_provisional(show())) return;
-    const framelock::Output& output = show().outputs.at(id);
+    const framelock::Output output = as_sent(show().outputs.at(id));
+    const Delivery& delivery = *output.delivery_to(self());
+    // A twin that has just been added has no leg until each flow is on the new settings.
+    for (const Id receiver : show().nodes.at(self()).with_twin()) {
+      if (output.delivery_to(receiver)->rtp.size() != delivery.rtp.size()) return;
+    }
     const std::filesystem::path& file = session.streams.front()->setting().sdp;
-    const std::string sdp = describe(show(), output, delivery_of(output), file, origins);
+    const std::string sdp = describe(show(), output, delivery, file, origins);
     if (std::exchange(session.sdp, sdp) != sdp)
       saver_.save(file, [file, sdp, writer = self()] { write_sdp_file(file, sdp, writer); });
   }
@@ -211,8 +220,9 @@ class Sender final : public ServiceLoop {
       // Only this thread changes the map, so it needs no mutex to read it.
       if (stream.take_progress()) *waiting_.at(key).unsent = 0;
     }
-    if (!std::exchange(has_new_settings_, false)) return next;
+    if (with_new_settings_.empty()) return next;
     make_streams(false);
+    with_new_settings_.clear();
     return now;
   }
 
@@ -225,10 +235,11 @@ class Sender final : public ServiceLoop {
     const std::uint32_t settings = waiting.front().settings;
     const bool is_known = settings == 0 || flow.known.find(settings) != nullptr;
     if (is_known && settings != flow.in_use && has_finished(key.first, flow.in_use)) {
-      has_new_settings_ |= flow.known.find(settings) != &show_of(stream.setting().flow);
+      if (flow.known.find(settings) != &show_of(stream.setting().flow))
+        with_new_settings_.insert(std::get<Id>(key.first));
       flow.in_use = settings;
     }
-    if (has_new_settings_ || (is_known && settings != flow.in_use)) return false;
+    if (!with_new_settings_.empty() || (is_known && settings != flow.in_use)) return false;
     const Playout playout = std::move(waiting.front());
     waiting.pop_front();
     lock.unlock();
@@ -301,7 +312,7 @@ class Sender final : public ServiceLoop {
   int turns_held_ = 0;
   PatientSaver saver_;
   std::map<Id, Flow> flows_;
-  bool has_new_settings_ = false;
+  std::set<Id> with_new_settings_;  ///< The outputs whose streams must be made anew.
   std::map<Key, Destination> streams_;
   Sessions sessions_;
   std::mutex mutex_;
