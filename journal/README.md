@@ -215,6 +215,10 @@ The last column names what a later entry has replaced.
 | bugs | |
 | --- | --- |
 | [apply-mixes-up-sdp-files](bug-apply-mixes-up-sdp-files.md) | An `apply` mixed up SDP files, or ended both twin receivers. |
+| [new-twin-takes-a-stray](bug-new-twin-takes-a-stray.md) | A new twin gateway gave the camera to a stray. |
+| [stray-after-a-restart-with-two-legs](bug-stray-after-a-restart-with-two-legs.md) | A gateway that restarted in a two-leg camera's pause aired a stray. |
+| [new-camera-waits-for-an-old-encoder](bug-new-camera-waits-for-an-old-encoder.md) | A camera that was added again waited for its old encoder. |
+| [idle-inserters-legs-never-match](bug-idle-inserters-legs-never-match.md) | The two legs of an idle inserter were never one sender. |
 | [slow-lan-turns-the-standby-off](bug-slow-lan-turns-the-standby-off.md) | A LAN of 1.2 ms turned the standby off. |
 | [timekeepers-paused-in-turn](bug-timekeepers-paused-in-turn.md) | Two timekeepers that were paused in turn moved the show. |
 | [woken-receiver-skips-a-frame](bug-woken-receiver-skips-a-frame.md) | A woken receiver skipped a frame that it was in time for. |

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "media/course.h"
 #include "media/table_report.h"
+#include "wire/address.h"
 
 namespace framelock {
 
@@ -34,6 +36,15 @@ struct Receipts {
   bool operator==(const Receipts&) const = default;
 };
 
+/// What a gateway makes of those who send to one of its inputs.
+struct SenderChoice {
+  std::vector<Address> holder;  ///< Its ports, though it may be silent.
+  bool is_new = true;  ///< It had no record of the holder, and would still give way to its twin's word.
+  std::vector<Address> ignored;  ///< The others that it hears.
+
+  bool operator==(const SenderChoice&) const = default;
+};
+
 struct TwinReport {
   /// It changes whenever the twin must hear at once.
   std::uint32_t revision = 0;
@@ -44,7 +55,8 @@ struct TwinReport {
   Course course;
   Receipts receipts;
   TableReport table;
-  bool has_ended = false;  ///< Then it has only the table, which outlasts the stream.
+  bool has_ended = false;  ///< Then it has only the table and the senders, which outlast the stream.
+  SenderChoice senders;
 
   bool operator==(const TwinReport&) const = default;
 };

@@ -7,11 +7,14 @@
 
 #include "io/patient_saver.h"
 #include "rtp/sender_lock.h"
-#include "show/rtp.h"
+#include "show/show.h"
 #include "wire/address.h"
 #include "wire/id.h"
 
 namespace framelock::rtp {
+
+/// It differs for a camera or a sound that has been removed and added again, or is of another show.
+std::uint64_t life_of(const Show& show, Id source);
 
 /// Any thread may call it, and none waits for the disk. A file that is lost or damaged names nobody.
 class Holders {
@@ -19,9 +22,12 @@ class Holders {
   /// With no `file`, it keeps nothing.
   explicit Holders(std::filesystem::path file);
 
-  /// It is empty if the input has been moved or connected since.
-  HoldersPorts of(Id flow, const RtpInput& input) const;
-  void note(Id flow, const RtpInput& input, const HoldersPorts& holder);
+  /// It is empty if the input has been moved or connected since, or was of an earlier source with that id.
+  /// `life` tells those apart, as `life_of` gives it.
+  HoldersPorts of(Id flow, const RtpInput& input, std::uint64_t life = 0) const;
+  void note(Id flow, const RtpInput& input, const HoldersPorts& holder, std::uint64_t life = 0);
+  /// Forgets the flows that have left the show.
+  void follow(const Show& show);
 
  private:
   void save() const;

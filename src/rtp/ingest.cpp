@@ -12,6 +12,7 @@
 #include "rtp/port_probe.h"
 #include "rtp/read_pace.h"
 #include "rtp/sockets.h"
+#include "show/provisional.h"
 
 namespace framelock::rtp {
 namespace {
@@ -49,6 +50,7 @@ class Reader final : public ServiceLoop {
     unsigned joined_on = 0;  ///< As `routed_join` gave it when the socket was opened.
   };
   struct Stream {
+    std::uint64_t life = 0;  ///< As `life_of` gives it.
     std::shared_ptr<Pairing> pairing;
     std::optional<Input> input;
     std::array<Leg, 2> legs;
@@ -107,16 +109,20 @@ class Reader final : public ServiceLoop {
   void on_show() override {
     room_ = least_room();
     const std::map<Key, RtpInput> wanted = wanted_streams();
-    std::erase_if(streams_, [&](const auto& entry) { return !wanted.contains(entry.first); });
+    std::erase_if(streams_, [&](const auto& entry) {
+      return !wanted.contains(entry.first) || entry.second.life != life_of(show(), entry.first.first);
+    });
+    if (!is_provisional(show())) holders_->follow(show());
     for (const auto& [key, setting] : wanted) {
       const std::string camera = name_of(key);
       Stream& stream = streams_[key];
       if (!stream.input) {
+        stream.life = life_of(show(), key.first);
         stream.pairing = intake_.pairing(flow_of(key), show().flows.at(flow_of(key)).essence);
         stream.input.emplace(
             camera, key.second, setting, show().rate,
             [this, key = key](const Picture& picture) { deliver(key, picture); }, stream.pairing);
-        stream.input->expect(holders_->of(flow_of(key), setting));
+        stream.input->expect(holders_->of(flow_of(key), setting, stream.life));
         if (key.second == Use::kPicture) {
           stream.input->offer_slices_to(std::bind_front(&Reader::begin_slices, this, key.first));
           stream.input->keep_packets_in(intake_.pool());
@@ -271,8 +277,8 @@ class Reader final : public ServiceLoop {
   void on_status(MonoTime now, Status& status) override {
     for (auto& [key, stream] : streams_) {
       const std::string camera = name_of(key);
-      if (const auto holder = stream.input->holder(); !holder.addresses.empty())
-        holders_->note(flow_of(key), stream.input->setting(), holder);
+      if (!is_provisional(show()))
+        holders_->note(flow_of(key), stream.input->setting(), stream.input->holder(), stream.life);
       std::uint32_t drops = 0;
       const UdpSocket* working = nullptr;
       for (std::size_t index = 0; index < stream.input->setting().legs(); ++index) {

@@ -15,6 +15,15 @@ namespace framelock::rtp {
 
 using Standing = SenderLock::Standing;
 
+namespace {
+
+/// A sender that has been heard for less may yet turn out to be the holder's second leg.
+constexpr Duration kTimeToIgnore = 100ms;
+/// For the twin to hear a sender for that long, and to say so by way of a router.
+constexpr Duration kTimeToObject = 2 * kTimeToIgnore + 2 * TwinStream::kTimeToHear;
+
+}  // namespace
+
 Input::Input(std::string camera, Use use, RtpInput setting, Rate rate, Sink sink,
              std::shared_ptr<Pairing> pairing)
     : camera_(std::move(camera)),
@@ -36,8 +45,10 @@ void Input::change(std::string camera, RtpInput setting) {
   const bool has_new_legs =
       old.listen != setting_.listen || old.second_leg != setting_.second_leg || old.sender != setting_.sender;
   if (old.listen != setting_.listen || old.sender != setting_.sender ||
-      old.connected_at != setting_.connected_at)
-    expected_.clear();
+      old.connected_at != setting_.connected_at) {
+    expected_ = {};
+    kept_out_.reset();
+  }
   if (has_new_legs) change_legs(old);
   if (setting_.connected_at != old.connected_at) lock_.reopen();
   const bool reads_anew = old.format != setting_.format || old.timing != setting_.timing ||
@@ -62,6 +73,7 @@ void Input::open_to_all() {
   lock_.name(setting_.sender);
   aligner_.reset();
   first_claimed_at_.reset();
+  kept_out_.reset();
 }
 
 /// A leg is known by its `listen`, since a second one that is left alone takes the first's place.
@@ -248,6 +260,7 @@ void Input::take(const Sender& sender, const Packet& packet) {
   }
   if (sender != lock_.holder().value_or(first_heard_)) {
     ++counters_.dropped_packets["other_sender"];
+    if (now_ >= next_word_to_twin_) tell_twin();
   } else if (!is_of_use) {
     ++counters_.dropped_packets["spare"];
   }
@@ -287,38 +300,75 @@ bool Input::is_h264() const {
   return video != nullptr && video->encoding == Encoding::kH264;
 }
 
+void Input::expect(HoldersPorts holder) {
+  expected_ = std::move(holder);
+  closed_proves_nothing_ = expected_.pass_for_closed;
+  if (!expected_.addresses.empty()) new_until_ = MonoTime::min();
+  tell_twin();
+}
+
 HoldersPorts Input::holder() const {
-  const std::optional<Sender>& holder = lock_.holder();
-  if (!holder) return {};
-  std::set<Address> addresses{holder->address};
-  for (const auto& from : holders_addresses()) {
-    if (from) addresses.insert(*from);
+  if (!lock_.holder()) return expected_;
+  HoldersPorts holder{{lock_.holder()->address}, closed_proves_nothing_};
+  const LegAddresses ports = holders_addresses();
+  for (std::size_t leg = 0; merger_ && leg < ports.size(); ++leg) {
+    if (!ports.at(leg)) continue;
+    holder.addresses.insert(*ports.at(leg));
+    holder.legs[*ports.at(leg)] = leg;
   }
-  return {addresses, closed_proves_nothing_};
+  return holder;
+}
+
+void Input::tell_twin() {
+  next_word_to_twin_ = now_ + kTimeToIgnore;
+  const std::set<Address> own = holder().addresses;
+  std::vector<Address> others = lock_.heard_for(kTimeToIgnore, now_ - kAlarmHold);
+  std::erase_if(others, [&](const Address& from) { return own.contains(from); });
+  pairing_->tell_twin({{own.begin(), own.end()}, now_ < new_until_, std::move(others)});
+}
+
+bool Input::gives_way_to_twin(const Sender& sender) {
+  if (now_ >= new_until_) return false;
+  const TwinsWord word = pairing_->word_on(timebase_.show(now_), sender.address);
+  if (word == TwinsWord::kIgnoresIt) {
+    if (is_held_by(sender)) lock_.let_go();
+    if (!lock_.holder()) new_until_ = kNever;
+    kept_out_ = {sender, now_};
+    return true;
+  }
+  if (lock_.holder()) {
+    new_until_ = std::min(new_until_, now_ + kTimeToObject);
+    return false;
+  }
+  // Data may come too seldom to wait for.
+  if (word == TwinsWord::kNoObjection || use_ == Use::kData) return false;
+  return word == TwinsWord::kUnheard ||
+         std::ranges::count(lock_.heard_for(kTimeToObject, now_ - own_period()), sender.address) == 0;
 }
 
 std::optional<Duration> Input::wait_for_expected(const Address& name) const {
-  if (std::ranges::none_of(expected_, [&](const Address& from) { return lock_.listens_to(from); })) return 0s;
-  std::optional<Duration> wait;
-  for (const Address& from : expected_) {
+  const std::set<Address>& ports = expected_.addresses;
+  if (std::ranges::none_of(ports, [&](const Address& from) { return lock_.listens_to(from); })) return 0s;
+  bool is_on_its_machine = false;
+  for (const Address& from : ports) {
     for (std::size_t leg = 0; leg < setting_.legs(); ++leg) {
       const Address expected = merger_ ? merger_->name_of(leg, from) : from;
       if (name == expected) return 0s;
-      // Another port on its machine may well be the same encoder, which has restarted too.
-      if (name.ip != expected.ip || wait == SenderLock::kStopped) continue;
-      if (!is_port_closed_ || now_ < *first_claimed_at_ + SenderLock::kStopped ||
-          is_proved_closed(leg, from)) {
-        wait = SenderLock::kStopped;
-      } else if (setting_.sender) {
-        wait = SenderLock::kLongestPause;
-      }
+      is_on_its_machine |= name.ip == expected.ip;
     }
   }
+  // Another port on its machine may well be the same encoder, which has restarted too.
+  if (!is_on_its_machine) return std::nullopt;
+  const bool is_brief =
+      !is_port_closed_ || now_ < *first_claimed_at_ + SenderLock::kStopped || has_holder_gone();
+  if (!is_brief && !setting_.sender) return std::nullopt;
   // Data may come too seldom to wait for.
-  return wait && use_ == Use::kData ? 0s : wait;
+  return use_ == Use::kData ? 0s : is_brief ? SenderLock::kStopped : SenderLock::kLongestPause;
 }
 
 bool Input::claim(const Sender& sender) {
+  if (now_ >= next_word_to_twin_) tell_twin();
+  if (gives_way_to_twin(sender)) return false;
   first_claimed_at_ = first_claimed_at_.value_or(now_);
   const auto wait = wait_for_expected(sender.address);
   if (!wait || wait == SenderLock::kLongestPause) kept_out_ = {sender, now_};
@@ -329,7 +379,7 @@ bool Input::claim(const Sender& sender) {
        (use_ != Use::kData && now_ < *first_claimed_at_ + SenderLock::kStopped)))
     return false;
   const bool was_known = lock_.holder() ? lock_.holder()->address == sender.address
-                                        : std::exchange(expected_, {}).contains(sender.address);
+                                        : std::exchange(expected_, {}).addresses.contains(sender.address);
   if (!is_port_closed_) return lock_.deliver(now_, sender);
   const bool holds = lock_.deliver(now_, sender, [&] {
     if (has_holder_gone()) return true;
@@ -342,16 +392,18 @@ bool Input::claim(const Sender& sender) {
   return true;
 }
 
-bool Input::is_proved_closed(std::size_t leg, const Address& port) const {
-  return !closed_proves_nothing_ && is_port_closed_(leg, port);
-}
-
 bool Input::has_holder_gone() const {
-  const LegAddresses ports = holders_addresses();
-  for (std::size_t leg = 0; leg < ports.size(); ++leg) {
-    if (ports.at(leg) && is_proved_closed(leg, *ports.at(leg))) return true;
+  if (closed_proves_nothing_) return false;
+  const HoldersPorts ports = holder();
+  if (!ports.legs.empty()) {
+    return std::ranges::any_of(ports.legs, [&](const auto& port) {
+      return port.second < setting_.legs() && is_port_closed_(port.second, port.first);
+    });
   }
-  return false;
+  // A port whose leg is not known must be closed to all.
+  return std::ranges::any_of(ports.addresses, [&](const Address& port) {
+    return is_port_closed_(0, port) && (setting_.legs() == 1 || is_port_closed_(1, port));
+  });
 }
 
 /// A leg that is silent may well have been closed.
@@ -445,8 +497,7 @@ Input::Alarms Input::alarms(MonoTime now) const {
   }
   const auto rival = lock_.rival(now - kAlarmHold);
   if (rival) alarms.emplace_back("rtp_two_senders", describe_rival(*rival, feed != nullptr));
-  if (kept_out_ && (lock_.holder() ? !is_held_by(kept_out_->first) && !rival : !expected_.empty()) &&
-      now < kept_out_->second + kAlarmHold)
+  if (kept_out_ && !is_held_by(kept_out_->first) && !rival && now < kept_out_->second + kAlarmHold)
     alarms.emplace_back("rtp_two_senders", describe_rival(kept_out_->first, false));
   if (const LegTrust* const trust = holders_trust(); trust != nullptr && trust->has_stray(now - kAlarmHold)) {
     alarms.emplace_back(
@@ -472,7 +523,12 @@ std::string Input::describe_silence(MonoTime now) const {
 }
 
 std::string Input::describe_rival(const Sender& rival, bool holder_is_heard) const {
-  const Address& holder = lock_.holder() ? lock_.holder()->address : *expected_.begin();
+  if (!lock_.holder() && expected_.addresses.empty()) {
+    return fmt::format(
+        R"(has another sender at the twin gateway, so {0} is ignored: if that is the camera, set sender = "{0}" and reload)",
+        rival.address.to_string());
+  }
+  const Address& holder = lock_.holder() ? lock_.holder()->address : *expected_.addresses.begin();
   std::string text = fmt::format(
       "{} {}, so a second sender to {}, {}, is ignored", holder_is_heard ? "comes from" : "last came from",
       holder.to_string(), setting_.listen.to_string(),

@@ -52,10 +52,8 @@ class Input final : Feed::Owner {
   /// As in PayloadStore. Call it before the first packet.
   void keep_packets_in(std::shared_ptr<SymbolPool> pool) { pool_ = std::move(pool); }
   /// That sender held it when the gateway last ran, and keeps it as if the gateway had never stopped.
-  void expect(HoldersPorts holder) {
-    expected_ = std::move(holder.addresses);
-    closed_proves_nothing_ = holder.pass_for_closed;
-  }
+  void expect(HoldersPorts holder);
+  /// Or the one that is expected.
   HoldersPorts holder() const;
   const RtpInput& setting() const { return setting_; }
   /// The shortest delay of the productions that may use it. Frames that are older when they come cannot air.
@@ -110,8 +108,9 @@ class Input final : Feed::Owner {
   Duration own_period() const { return rate_.period() * (setting_.is_half_rate ? 2 : 1); }
   /// Empty if that sender is barred.
   std::optional<Duration> wait_for_expected(const Address& name) const;
-  bool is_proved_closed(std::size_t leg, const Address& port) const;
   bool has_holder_gone() const;
+  bool gives_way_to_twin(const Sender& sender);
+  void tell_twin();
   void try_holders_ports();
   void take(const Sender& sender, const Packet& packet);
   MonoTime due(const Sender& sender, const Feed& feed) const;
@@ -137,8 +136,11 @@ class Input final : Feed::Owner {
   PortCheck passes_for_closed_;
   std::shared_ptr<SymbolPool> pool_;
   SenderLock lock_;
-  std::set<Address> expected_;
-  bool closed_proves_nothing_ = false;                   ///< Of the holder, or of the one that is expected.
+  HoldersPorts expected_;
+  bool closed_proves_nothing_ = false;  ///< Of the holder, or of the one that is expected.
+  /// With no record of a holder, its first choice gives way to the twin's until then.
+  MonoTime new_until_ = kNever;
+  MonoTime next_word_to_twin_;
   std::optional<std::pair<Sender, MonoTime>> kept_out_;  ///< The last that gave way to a silent one.
   std::optional<MonoTime> first_claimed_at_;
   std::optional<LegMerger> merger_;

@@ -38,7 +38,8 @@ std::optional<Address> LegMerger::match(std::size_t leg, const Address& from, co
                                         const std::optional<Address>& holder) {
   if (!packet.marker && packet.sequence % kSampleStep != 0) return std::nullopt;
   // Any packet shows which ports go together, if the show file names the machines.
-  if (!(named_[0] && named_[1]) && !is_telling(packet.payload, is_picture_)) return std::nullopt;
+  const bool is_proof = (named_[0] && named_[1]) || is_telling(packet.payload, is_picture_);
+  if (!is_proof && is_picture_) return std::nullopt;
   const std::uint64_t hash = hash_of(packet.payload, packet.sequence, packet);
   Sample* const copy = &samples_[hash % kSamples];
   if (copy->leg == leg || copy->hash != hash) {
@@ -51,7 +52,10 @@ std::optional<Address> LegMerger::match(std::size_t leg, const Address& from, co
   if (dropped == holder) std::swap(kept, dropped);
   // A rival's legs must not undo the camera's match.
   if (holder && kept != holder) return std::nullopt;
-  match_ = {leg == 0 ? std::array{from, copy->from} : std::array{copy->from, from}, kept};
+  const std::array pair = leg == 0 ? std::array{from, copy->from} : std::array{copy->from, from};
+  run_ = std::exchange(run_from_, pair) == pair ? std::min(run_ + 1, kRunToMatch) : 1;
+  if (!is_proof && run_ < kRunToMatch) return std::nullopt;
+  match_ = {pair, kept};
   return kept == dropped ? std::nullopt : std::optional(dropped);
 }
 

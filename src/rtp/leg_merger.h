@@ -2,8 +2,9 @@
 // goes by one of them here, so that the packets of both legs make its frames.
 //
 // Two senders are one encoder if the show file names them, or once a packet has come from both, byte for
-// byte. An SSRC proves nothing, and a wrong match would put part of another camera's picture on air. Even an
-// encoder's legs are merged only as far as LegTrust allows.
+// byte. Of silence or empty data it takes a long run. An SSRC alone proves nothing, and a wrong match would
+// put part of another camera's picture on air. Even an encoder's legs are merged only as far as LegTrust
+// allows.
 #pragma once
 
 #include <optional>
@@ -51,6 +52,8 @@ class LegMerger {
   /// Besides those with the marker bit, one packet in this many is compared.
   static constexpr int kSampleStep = 16;
   static constexpr std::size_t kSamples = 2048;
+  /// Two senders that keep one SSRC, count and clock for this many samples are one, whatever they send.
+  static constexpr int kRunToMatch = 25;
   static constexpr Duration kTick = 125ms;
 
   struct Sample {
@@ -76,6 +79,8 @@ class LegMerger {
   bool is_picture_;
   std::vector<Sample> samples_;  ///< By hash, so that some last for long at any rate of packets.
   std::optional<Match> match_;
+  std::array<Address, 2> run_from_;  ///< By leg, the last two that brought one packet.
+  int run_ = 0;
   std::vector<Seen> seen_;
 };
 

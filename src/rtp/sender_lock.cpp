@@ -30,6 +30,13 @@ void SenderLock::reopen() {
   for (auto& entry : heard_) entry.second.turns = 0;
 }
 
+void SenderLock::let_go() {
+  holder_.reset();
+  last_holder_.reset();
+  barred_.clear();
+  for (auto& entry : heard_) entry.second.turns = 0;
+}
+
 void SenderLock::forget(const Address& address) {
   std::erase_if(heard_,
                 [&](const auto& entry) { return entry.first.address == address && entry.first != holder_; });
@@ -51,6 +58,7 @@ SenderLock::Standing SenderLock::hear(MonoTime now, const Sender& sender, std::u
   const Standing found = standing(sender);
   const auto [entry, is_new] = heard_.try_emplace(sender);
   Heard& heard = entry->second;
+  if (is_new || now - heard.at > std::max(kStopped, 4 * period_)) heard.first_at = now;
   heard.at = now;
   heard.sequence = sequence;
   heard.has_turn = true;
@@ -117,6 +125,14 @@ std::optional<Sender> SenderLock::rival(MonoTime since) const {
     if (heard.at > since && standing(sender) == Standing::kBarred) return sender;
   }
   return std::nullopt;
+}
+
+std::vector<Address> SenderLock::heard_for(Duration least, MonoTime since) const {
+  std::vector<Address> addresses;
+  for (const auto& [sender, heard] : heard_) {
+    if (heard.at > since && heard.at >= heard.first_at + least) addresses.push_back(sender.address);
+  }
+  return addresses;
 }
 
 }  // namespace framelock::rtp

@@ -15,6 +15,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "time/time.h"
 #include "wire/address.h"
@@ -33,6 +34,8 @@ struct Sender {
 struct HoldersPorts {
   std::set<Address> addresses;
   bool pass_for_closed = false;  ///< One was called closed while it sent, so that answer proves nothing.
+  /// The leg of each port that has been heard. A connected socket is closed to a question from any other.
+  std::map<Address, std::size_t> legs;
 
   bool operator==(const HoldersPorts&) const = default;
 };
@@ -66,6 +69,8 @@ class SenderLock {
   void rename_holder(const Address& address);
   /// The input has been connected anew, perhaps to another machine that sends to the same address.
   void reopen();
+  /// The holder has turned out to be a stray, so it is as if there had been none.
+  void let_go();
   bool listens_to(const Address& from) const { return is_named(named_, from); }
   /// That address has turned out to be another sender's second leg.
   void forget(const Address& address);
@@ -81,9 +86,12 @@ class SenderLock {
   bool remembers(const Sender& sender) const { return heard_.contains(sender); }
   /// A barred sender that has been heard since then.
   std::optional<Sender> rival(MonoTime since) const;
+  /// Where packets have come from since then, and for at least that long with no pause.
+  std::vector<Address> heard_for(Duration least, MonoTime since) const;
 
  private:
   struct Heard {
+    MonoTime first_at;  ///< Since its last pause.
     MonoTime at;
     std::uint16_t sequence = 0;
     bool carries_on = false;  ///< It began with the holder's next sequence number, at the holder's port.

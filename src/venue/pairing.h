@@ -63,6 +63,14 @@ struct Guidance {
   }
 };
 
+/// Twins may each have an encoder of their own, so a twin can only speak against a sender that it hears too.
+enum class TwinsWord : std::uint8_t {
+  kUnheard,  ///< Nothing is known of the twin yet, so nothing could be sent anyway.
+  kNoObjection,
+  kMayObject,  ///< It has another holder, and may not have had time to tell of this sender.
+  kIgnoresIt,
+};
+
 /// Any thread may call it.
 class Pairing {
  public:
@@ -80,6 +88,9 @@ class Pairing {
   virtual Guidance guide(const Sighting& sighting) = 0;
   /// The course that came of that guidance. Null unless it is the lead's.
   virtual void steer_by(const Course* course) = 0;
+
+  virtual void tell_twin(SenderChoice choice) = 0;
+  virtual TwinsWord word_on(ShowTime now, const Address& sender) const = 0;
 
   virtual bool has_twin() const = 0;
   /// Whether this gateway may send a frame that it has whole.

@@ -34,6 +34,7 @@ void TwinStream::hear(const TwinStanding& standing, const TwinReport* twins) {
   const std::scoped_lock lock(mutex_);
   standing_ = standing;
   twins_.reset();
+  if (!standing.is_gone) twins_senders_ = twins != nullptr ? twins->senders : SenderChoice();
   if (twins == nullptr || twins->has_ended || standing.is_gone || is_wild(*twins)) return;
   twins_ = *twins;
   twins_ssrc_ = twins->ssrc;
@@ -184,6 +185,32 @@ void TwinStream::steer_by(const Course* course) {
   const auto knot = course->empty() ? nullptr : lookup(run_.course, course->begin()->first);
   if (run_.leads && (knot == nullptr || *knot != course->begin()->second)) ++revision_;
   run_.course = *course;
+}
+
+void TwinStream::tell_twin(SenderChoice choice) {
+  const std::scoped_lock lock(mutex_);
+  if (choice == senders_) return;
+  senders_ = std::move(choice);
+  ++senders_revision_;
+}
+
+void TwinStream::add_senders_to(std::map<Id, TwinReport>& reports) const {
+  const std::scoped_lock lock(mutex_);
+  if (senders_.holder.empty()) return;
+  TwinReport& report = reports.try_emplace(flow_, TwinReport{.has_ended = true}).first->second;
+  report.senders = senders_;
+  report.revision += senders_revision_;
+}
+
+TwinsWord TwinStream::word_on(ShowTime now, const Address& sender) const {
+  const std::scoped_lock lock(mutex_);
+  if (!standing_.has_news(now) || !standing_.knows_twin(now)) return TwinsWord::kUnheard;
+  const auto& [holder, is_new, ignored] = twins_senders_;
+  // Of two new choices, the first gateway's stands.
+  if (holder.empty() || (is_new && standing_.is_first) || std::ranges::count(holder, sender) > 0)
+    return TwinsWord::kNoObjection;
+  if (std::ranges::count(ignored, sender) > 0) return TwinsWord::kIgnoresIt;
+  return standing_.is_gone ? TwinsWord::kNoObjection : TwinsWord::kMayObject;
 }
 
 bool TwinStream::has_twin() const {

@@ -33,6 +33,8 @@ class TwinStream final : public Pairing {
   void hear(const TwinStanding& standing, const TwinReport* twins);
   /// Empty if the stream has ended. It lacks the table.
   std::optional<TwinReport> report(ShowTime now) const;
+  /// Unlike the rest, they are told even when the stream has ended.
+  void add_senders_to(std::map<Id, TwinReport>& reports) const;
   /// Whether the twin cannot be counted on for its part of each frame.
   bool twin_falls_short() const;
   /// Whether frames have been left to the twin for longer than it takes to agree.
@@ -43,6 +45,8 @@ class TwinStream final : public Pairing {
   void forget_time() override { tables_->forget(flow_); }
   Guidance guide(const Sighting& sighting) override;
   void steer_by(const Course* course) override;
+  void tell_twin(SenderChoice choice) override;
+  TwinsWord word_on(ShowTime now, const Address& sender) const override;
   bool has_twin() const override;
   bool admit(ShowTime now, std::uint32_t ssrc, FrameNumber frame, const Pieces& bytes) override;
 
@@ -84,6 +88,7 @@ class TwinStream final : public Pairing {
   std::optional<std::uint32_t> twins_ssrc_;
   std::optional<ClockTie> twins_tie_;
   ShowTime twins_tie_said_;
+  SenderChoice twins_senders_;
   /// The twin's SSRC, when that was last this gateway's too.
   std::optional<std::uint32_t> shared_ssrc_;
   /// When the first packet came that the twin has not reported on. Cues that are far apart are each a run.
@@ -92,6 +97,8 @@ class TwinStream final : public Pairing {
   ShowTime seen_at_;
   std::uint32_t ssrc_ = 0;
   std::uint32_t revision_ = 0;
+  SenderChoice senders_;
+  std::uint32_t senders_revision_ = 0;
   TwinTally tally_{rate_};
   Run run_;
 };

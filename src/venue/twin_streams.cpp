@@ -42,6 +42,7 @@ std::map<Id, TwinReport> TwinStreams::reports(ShowTime now) {
   std::map<Id, TwinReport> reports;
   for_each([&](Id flow, const TwinStream& stream) {
     if (auto report = stream.report(now)) reports[flow] = std::move(*report);
+    stream.add_senders_to(reports);
   });
   tables_->add_to(reports);
   return reports;
