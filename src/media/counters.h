@@ -24,13 +24,15 @@ enum class Count : std::uint8_t {
   kFramesDisputed,     ///< Frames that were not played, because two routers named different sources.
   kPacketsPushed,      ///< Those of kPacketsSent that a router passed on unasked to a replica in its hub.
   kPacketsKeptSealed,  ///< At a router. Those that it opens later are counted again.
+  kPacketsOverLimit,   ///< Packets that were dropped, since a path's limit had no room for them in time.
 };
 
-inline constexpr std::array<std::string_view, 16> kCountNames{
+inline constexpr std::array<std::string_view, 17> kCountNames{
     "packets_sent",     "packets_resent",        "packets_merged",    "packets_surplus",
     "packets_untimely", "packets_other_version", "packets_malformed", "packets_forged",
     "frames_merged",    "frames_too_late",       "frames_refused",    "frames_withdrawn",
-    "frames_shed",      "frames_disputed",       "packets_pushed",    "packets_kept_sealed"};
+    "frames_shed",      "frames_disputed",       "packets_pushed",    "packets_kept_sealed",
+    "packets_over_limit"};
 
 /// One worker's counts. Only it adds to them, so no addition needs a lock, and any thread may read.
 class Counters {

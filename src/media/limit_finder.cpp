@@ -12,8 +12,6 @@ namespace {
 
 /// Less than this is left to parity.
 constexpr double kLeastLoss = 0.04;
-/// An outage takes a part of two samples at most.
-constexpr int kLeastLossySamples = 3;
 /// PathHealth::loss follows about this many probes.
 constexpr double kProbeMemory = 128;
 /// Chance seldom spares this many of the probes that it should have taken.
@@ -25,6 +23,11 @@ constexpr double kLossOfBatches = 0.5;
 /// A remedy has helped if it leaves no more than this share of the loss.
 constexpr double kHelpedShare = 0.5;
 constexpr Duration kRestAfterFailure = 10s;
+constexpr Duration kLongestRest = 10min;
+/// Loss that has grown by this much since all remedies failed may have another cause.
+constexpr double kNewLoss = 1.5;
+/// Parity does not ride out this much, so there is no frame to lose by thinning all paths at once.
+constexpr double kRuinousLoss = 1.0 / 3;
 
 constexpr Duration kFirstSinglyFor = 30s;
 constexpr Duration kLongestSinglyFor = 1h;
@@ -54,12 +57,26 @@ constexpr double kLiftedAt = 4;
 constexpr double kSteadyLoad = 0.75;
 constexpr Duration kLeapShowsIn = 6s;
 constexpr Duration kRelapse = 1min;
+/// A load of this share of the rate is near it. Without one, nothing says that the policer is still there.
+constexpr double kNearShare = 0.5;
+constexpr Duration kLongestUnneared = 10s;
 
 }  // namespace
+
+bool LimitFinder::Sample::may_be_policed() const {
+  return peers > 0 && least_loss >= kLeastLoss && loss - probe_loss > kLeastLoss / 2;
+}
 
 LimitFinder::Change LimitFinder::add(MonoTime now, const Sample& sample) {
   compare_with_probes(sample);
   load_ = sample.offered;
+  if (gives_way(now)) last_near_.reset();
+  if (last_near_ && load_ > kNearShare * rate_.value_or(0)) last_near_ = now;
+  if (failure_ && trial_ == Trial::kNone &&
+      (sample.loss < kLeastLoss / 2 || sample.loss > kNewLoss * failure_->loss + kLeastLoss)) {
+    next_trial_ = std::min(next_trial_, failure_->at + kRestAfterFailure);
+    failure_.reset();
+  }
   if (trial_ != Trial::kNone) {
     if (trial_ != Trial::kSlowly && sample.offered < kSteadyLoad * offered_) return give_up(now);
     if (sample.loss < std::max(kHelpedShare * loss_before_, kLeastLoss / 2)) return keep(now);
@@ -77,7 +94,23 @@ LimitFinder::Change LimitFinder::add(MonoTime now, const Sample& sample) {
   return try_after(now, Trial::kNone, sample);
 }
 
-bool LimitFinder::is_tight() const { return rate_ && *rate_ < std::min(offered_, kMostProtection * load_); }
+void LimitFinder::note_idle() {
+  if (trial_ != Trial::kNone) give_up(next_trial_);
+}
+
+void LimitFinder::add_load(double offered) {
+  if (rate_) *rate_ += kSmoothRate * offered;
+  offered_ += offered;
+  leapt_from_.reset();
+}
+
+bool LimitFinder::gives_way(MonoTime now) const {
+  return rate_ && !is_thinning() && (!last_near_ || now > *last_near_ + std::min(hold_, kLongestUnneared));
+}
+
+bool LimitFinder::is_tight(MonoTime now) const {
+  return rate_ && !gives_way(now) && *rate_ < std::min(offered_, kMostProtection * load_);
+}
 
 void LimitFinder::compare_with_probes(const Sample& sample) {
   if (sample.least_loss < kLeastLoss || (sample.has_queue && trial_ == Trial::kNone)) {
@@ -110,10 +143,11 @@ LimitFinder::Change LimitFinder::try_after(MonoTime now, Trial failed, const Sam
     trial_ = Trial::kSmoothly;
     rate_ = std::max(kSmoothRate * sample.offered, kLeastRate);
   } else if (failed == Trial::kSmoothly && may_be_policed) {
+    if (sample.is_another_thinned && sample.loss < kRuinousLoss) return Change::kNone;
     trial_ = Trial::kSlowly;
     rate_ = std::max(kMargin * sample.offered * (1 - sample.loss), kLeastRate);
   } else {
-    return give_up(failed == Trial::kSlowly ? now + kRestAfterFailure : now);
+    return failed == Trial::kSlowly ? rest(now) : give_up(now);
   }
   return Change::kTrying;
 }
@@ -121,12 +155,20 @@ LimitFinder::Change LimitFinder::try_after(MonoTime now, Trial failed, const Sam
 LimitFinder::Change LimitFinder::give_up(MonoTime until) {
   trial_ = Trial::kNone;
   rate_.reset();
+  last_near_.reset();
   lossy_samples_ = 0;
   next_trial_ = until;
   return Change::kTrying;
 }
 
+LimitFinder::Change LimitFinder::rest(MonoTime now) {
+  const Duration rest = failure_ ? std::min(4 * failure_->rest, kLongestRest) : kRestAfterFailure;
+  failure_ = Failure{loss_before_, now, rest};
+  return give_up(now + rest);
+}
+
 LimitFinder::Change LimitFinder::keep(MonoTime now) {
+  if (trial_ == Trial::kSlowly) last_near_ = now;
   if (trial_ == Trial::kSingly) {
     singly_for_ = std::clamp(4 * singly_for_, kFirstSinglyFor, kLongestSinglyFor);
     singly_until_ = now + singly_for_;
@@ -143,15 +185,17 @@ LimitFinder::Change LimitFinder::keep(MonoTime now) {
 }
 
 LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& sample) {
-  const double rate = rate_.value_or(kLeastRate);
+  // A rate that gives way has risen with the load.
+  double rate = std::max(rate_.value_or(kLeastRate), gives_way(now) ? sample.offered : 0);
   offered_ = std::max(offered_, sample.offered);
   // Loss that also takes the probes, or spares a peer, is not the policer's.
   if (sample.loss - sample.probe_loss > kLeastLoss && sample.least_loss > kLeastLoss)
     return now >= next_trial_ ? cut(now, rate, sample) : Change::kNone;
   cuts_ = 0;
+  if (gives_way(now)) rate_ = rate = std::max(rate, kSmoothRate * sample.offered);
   if (now < last_cut_ + hold_) return Change::kNone;
   // To creep past a policer would cost frames that have no spare protection. So that returns in one step.
-  if (is_tight()) {
+  if (is_tight(now)) {
     leapt_from_ = leapt_from_.value_or(rate);
     rate_ = std::min(offered_, kMostProtection * load_);
     return Change::kNone;
@@ -160,6 +204,7 @@ LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& samp
   rate_ = rate * (1 + growth * to_seconds(std::min<Duration>(sample.span, 1s)));
   if (rate > kLiftedAt * offered_) {
     rate_.reset();
+    last_near_.reset();
     lifted_ = now;
   }
   return Change::kNone;
@@ -183,7 +228,7 @@ LimitFinder::Change LimitFinder::cut(MonoTime now, double rate, const Sample& sa
   }
   if (is_growing) hold_ = std::min(kHoldGrowth * hold_, kLongestHold);
   leapt_from_.reset();
-  last_cut_ = now;
+  last_near_ = last_cut_ = now;
   return Change::kTrying;
 }
 

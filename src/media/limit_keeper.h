@@ -1,4 +1,5 @@
-// Sets each path's limit, from the show file and from what reports have shown. For the control thread.
+// Sets the limit of each path to each site, from the show file and from what reports have shown. For the
+// control thread.
 #pragma once
 
 #include "media/blocked_paths.h"
@@ -20,23 +21,32 @@ class LimitKeeper {
     bool has_queue = false;
   };
 
-  void note_sent(MonoTime now, Id peer, Path path);
+  void note_sent(MonoTime now, const NodeConfig& peer, Path path, std::size_t bytes);
   /// An interval that began at `begin` has been settled.
   void add(Id peer, Path path, ShowTime begin, const Tally& interval);
-  /// Call it several times a second. Returns the paths whose loss until now has been explained.
-  std::vector<Path> poll(MonoTime now);
+  /// Call it several times a second. Returns the sites and paths whose loss until now has been explained.
+  std::vector<std::pair<Id, Path>> poll(MonoTime now);
   /// As in LimitFinder.
-  bool is_tight(Path path) const;
+  bool is_tight(MonoTime now, Id site, Path path) const;
+  /// How many times its present load to that site the stated lines would take, beside what goes elsewhere.
+  /// Each of the `senders` on them sends as much as this node. Infinity if none is stated.
+  double stated_room(Id site, Path path, int senders) const;
   void report(Status& status) const;
 
  private:
   struct Watch;
 
+  void search(MonoTime now, Path path, std::vector<std::pair<Id, Path>>& explained);
+  /// In bytes a second, or infinity. Id{} stands for the line out of this node's own site.
+  double stated_rate(Id site, Path path) const;
+  void publish();
+
   Node& node_;
   const BlockedPaths& blocked_;
   PathLimits& limits_;
   std::vector<Watch> paths_;  ///< By Path.
-  MonoTime next_look_ = MonoTime::min();
+  ShowPtr published_for_;
+  MonoTime last_look_ = MonoTime{} - 1h;
 };
 
 }  // namespace framelock

@@ -51,24 +51,28 @@ void PathMonitor::collect(MonoTime now) {
       traffic.sent_bytes.add(count.interval, count.bytes);
       traffic.dropped.add(count.interval, count.dropped);
       traffic.bytes_sent += count.bytes;
+      // A wait of up to a period may be only that of one large frame.
+      if (const Duration held = count.longest_wait - node_.show().rate.period(); held > 0ns) {
+        traffic.held = std::exchange(traffic.held_at, now) == now ? std::max(traffic.held, held) : held;
+        if (held > kFullQueue) traffic.last_full = now;
+        has_unrest_ = true;
+      }
+      limits_.note_sent(now, node_.show().nodes.at(count.peer), count.path, count.bytes);
     }
-    limits_.note_sent(now, count.peer, count.path);
     blocked_.note_sent(now, count.peer, count.path);
   }
   blocked_.poll(now);
-  for (const Path path : limits_.poll(now)) forget_loss(now, path);
+  for (const auto& [site, path] : limits_.poll(now)) forget_loss(now, site, path);
 }
 
 /// More parity would only feed a policer, so it is added only for the loss that probes meet too, and not
 /// while packets queue.
-void PathMonitor::forget_loss(MonoTime now, Path path) {
-  for (auto& [site, peers] : sites_) {
-    for (auto& [id, peer] : peers) {
-      if (PathTraffic* traffic = lookup(peer.paths, path)) {
-        LossRate& usual = traffic->usual_loss;
-        const double most = traffic->queue > kFullQueue ? 0 : node_.link(now, id).paths.at(path).loss;
-        usual.lost = std::min(usual.lost, usual.sent * most);
-      }
+void PathMonitor::forget_loss(MonoTime now, Id site, Path path) {
+  for (auto& [id, peer] : sites_[site]) {
+    if (PathTraffic* traffic = lookup(peer.paths, path)) {
+      LossRate& usual = traffic->usual_loss;
+      const double most = traffic->queue > kFullQueue ? 0 : node_.link(now, id).paths.at(path).loss;
+      usual.lost = std::min(usual.lost, usual.sent * most);
     }
   }
 }
@@ -205,7 +209,16 @@ std::array<PathLoad, kMaxPaths + 1> PathMonitor::loads(MonoTime now, Id site) co
       PathLoad& load = loads.at(path);
       load = {true, load.in_use ? std::min(load.queue, traffic.queue) : traffic.queue,
               load.in_use ? std::min(load.recent_loss, traffic.recent_loss) : traffic.recent_loss,
-              is_at_ports, limits_.is_tight(path)};
+              is_at_ports, limits_.is_tight(now, site, path)};
+    }
+  }
+  // The far end takes a queue that stands for a longer route, and sees none that what is on air goes ahead of.
+  for (const auto& [id, peer] : *peers) {
+    for (const auto& [path, traffic] : peer.paths) {
+      PathLoad& load = loads.at(path);
+      if (!load.in_use || now - traffic.held_at > 2 * kBeat) continue;
+      load.held = std::max(load.held, traffic.held);
+      load.queue = std::max(load.queue, load.held);
     }
   }
   return loads;

@@ -15,6 +15,7 @@ struct PathLoad {
   double recent_loss = 0;
   bool is_at_ports = false;  ///< The queue is at the ports of the site's own machines.
   bool is_tight = false;     ///< As in LimitFinder.
+  Duration held{};           ///< As much of the queue as the node knows to be at its own shaper.
 
   bool is_clear() const { return queue < kFullQueue / 4 && recent_loss < 0.05; }
 };
@@ -37,6 +38,8 @@ class PathMonitor {
   /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all. If
   /// several have full ports, it takes the best of those.
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
+  /// As in LimitKeeper.
+  double stated_room(Id site, Path path, int senders) const { return limits_.stated_room(site, path, senders); }
   MediaWays ways(MonoTime now, const NodeConfig& peer) const;
   /// As JointTrouble::has_exceeded, on the way to any node of the site.
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;
@@ -60,6 +63,8 @@ class PathMonitor {
     IntervalCounts dropped;  ///< Those of `sent` that the shaper had no room for.
     MediaWay way;            ///< As of its peer's last report.
     Duration queue{};
+    Duration held{};  ///< As in PathLoad.
+    MonoTime held_at;
     Duration usual_way = kMaxDelay;  ///< It falls at once, and rises slowly.
     MonoTime heard;
     MonoTime last_full;
@@ -83,7 +88,7 @@ class PathMonitor {
     MonoTime heard;
   };
   Peer* peer_of(Id node);
-  void forget_loss(MonoTime now, Path path);
+  void forget_loss(MonoTime now, Id site, Path path);
   /// `passages` are of the report's interval, if that is newly settled.
   void note_joint_trouble(MonoTime now, Peer& peer, const ReceiverReport& report,
                           const std::vector<JointTrouble::Passage>* passages) const;

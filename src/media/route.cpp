@@ -206,6 +206,7 @@ Crossing Route::narrow(Supply supply, Duration time_left) {
   std::ranges::copy_if(lanes, std::back_inserter(scouts),
                        [&](const Lane& lane) { return lane.needs_scout && is_left_out(lane); });
   std::erase_if(lanes, is_left_out);
+  for (Lane& lane : lanes) lane.is_shared_with_twin = part != Part::kAllRows && !is_apart;
   return crossing;
 }
 

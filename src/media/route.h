@@ -23,6 +23,7 @@ struct Lane {
   bool is_late = false;  ///< As in MediaWay.
   /// Its probes are no guide to its way, so it must be measured even while it is left out.
   bool needs_scout = false;
+  bool is_shared_with_twin = false;  ///< The other twin sends as much on its path.
 
   /// An output has a `worker`. A source has none.
   static Lane to(const NodeConfig& peer, Path path, const Address& control, std::optional<int> worker = {}) {

@@ -3,80 +3,78 @@
 namespace framelock {
 namespace {
 
-Duration time_on_line(const Batch& batch, double bytes_per_second) {
-  const auto bytes = static_cast<double>(batch.packet_bytes + header_bytes(batch.peer));
-  return std::max(from_seconds(bytes / bytes_per_second), 1ns);
-}
-
-std::size_t packets_of(Bytes bytes, std::size_t packet_bytes) {
-  return (bytes.size() + packet_bytes - 1) / packet_bytes;
-}
-
 Duration burst_of(Duration packet_time) { return std::max(Shaper::kBurst, 2 * packet_time); }
+
+/// As Shaper::take, of one line.
+Duration::rep take_from(LineLimit::FreeAt& free_at, MonoTime now, Duration each, Duration::rep most) {
+  MonoTime seen = free_at;
+  Duration::rep packets = 0;
+  do {
+    packets = std::min((now + burst_of(each) - std::max(seen, now)) / each, most);
+    if (packets <= 0) return 0;
+  } while (!free_at.compare_exchange_weak(seen, std::max(seen, now) + packets * each));
+  return packets;
+}
+
+void move_free_at(LineLimit::FreeAt& free_at, MonoTime earliest, Duration by) {
+  MonoTime seen = free_at;
+  while (!free_at.compare_exchange_weak(seen, std::max(seen, earliest) + by)) {
+  }
+}
 
 }  // namespace
 
-std::size_t Shaper::send_some(const Batch& batch) {
-  PathLimit& limit = limits_.at(batch.path);
-  Batch leaving = batch;
-  if (const double rate = limit.bytes_per_second; rate > 0) {
-    const Duration each = time_on_line(batch, rate);
-    const auto waiting = static_cast<Duration::rep>(packets_of(batch.bytes, batch.packet_bytes));
-    MonoTime seen = limit.free_at;
-    Duration::rep packets = 0;
-    do {
-      packets = std::min((now_ + burst_of(each) - std::max(seen, now_)) / each, waiting);
-      if (packets <= 0) return 0;
-    } while (!limit.free_at.compare_exchange_weak(seen, std::max(seen, now_) + packets * each));
-    if (packets < waiting) leaving.bytes = batch.bytes.first(packets * batch.packet_bytes);
-  }
-  if (limit.sends_singly) {
-    leaving.for_each_packet([&](Bytes packet) {
-      port_.send({batch.path, batch.peer, packet, packet.size()});
-    });
-  } else {
-    port_.send(leaving);
-  }
-  return leaving.bytes.size();
+Id Shaper::site_of(Id peer) const {
+  const NodeConfig* node = limits_->show ? lookup(limits_->show->nodes, peer) : nullptr;
+  return node != nullptr ? node->site : Id{};
 }
 
-std::size_t Shaper::send(const Batch& batch) {
-  std::deque<Held>& queue = queues_.at(batch.path);
-  const Bytes rest = batch.bytes.subspan(queue.empty() ? send_some(batch) : 0);
-  if (rest.empty()) return 0;
-  PathLimit& limit = limits_.at(batch.path);
-  std::size_t packets = packets_of(rest, batch.packet_bytes);
-  if (const double rate = limit.bytes_per_second; rate > 0) {
-    const double room = rate * to_seconds(kLongestQueue) - static_cast<double>(limit.held_bytes);
-    packets = std::min(packets, room > 0 ? static_cast<std::size_t>(room) / batch.packet_bytes + 1 : 0);
-  }
-  const Bytes kept = rest.first(std::min(rest.size(), packets * batch.packet_bytes));
-  if (!kept.empty()) {
-    queue.push_back({batch.peer, {kept.begin(), kept.end()}, batch.packet_bytes});
-    limit.held_bytes += kept.size();
-    ++held_;
-  }
-  return packets_of(rest, batch.packet_bytes) - packets;
+Duration Shaper::time_on_line(const LineLimit& line, const Request& request) const {
+  double rate = line.bytes_per_second;
+  // A frame leaves in three quarters of a period, so no more than that is ever held back.
+  if (line.gives_way)
+    rate = std::max(rate, static_cast<double>(waiting_bytes(request.path)) / to_seconds(period_ * 3 / 4));
+  return std::max(from_seconds(static_cast<double>(request.line_bytes) / rate), 1ns);
 }
 
-MonoTime Shaper::flush() {
-  MonoTime next = kNever;
-  for (Path path = 0; held_ > 0 && path <= kMaxPaths; ++path) {
-    for (std::deque<Held>& queue = queues_.at(path); !queue.empty(); queue.pop_front(), --held_) {
-      Held& held = queue.front();
-      const Batch rest{path, held.peer, Bytes(held.bytes).subspan(held.sent_bytes), held.packet_bytes};
-      PathLimit& limit = limits_.at(path);
-      const std::size_t sent = send_some(rest);
-      limit.held_bytes -= sent;
-      held.sent_bytes += sent;
-      if (held.sent_bytes == held.bytes.size()) continue;
-      // With half a burst still in hand, a thread that wakes a little late loses none of the line's time.
-      const double rate = limit.bytes_per_second;
-      next = std::min(next, rate > 0 ? limit.free_at.load() - burst_of(time_on_line(rest, rate)) / 2 : now_);
-      break;
-    }
+MonoTime Shaper::ready_at(const WayLimit& limit, const Request& request) const {
+  MonoTime ready{};
+  for (const LineLimit& line : limit.lines) {
+    const Duration each = time_on_line(line, request);
+    const Duration burst = burst_of(each);
+    const Duration enough = request.is_urgent ? std::max(burst / 3, each) : std::max(burst / 2, each * 5 / 4);
+    ready = std::max(ready, line.free_at->load() - burst + enough);
   }
-  return next;
+  return ready;
+}
+
+std::size_t Shaper::take(MonoTime now, const WayLimit& limit, const Request& request, std::size_t least,
+                         std::size_t most) const {
+  struct Taken {
+    LineLimit::FreeAt* free_at;
+    Duration each;
+    Duration::rep packets;
+  };
+  boost::container::static_vector<Taken, decltype(limit.lines)::static_capacity> taken;
+  auto packets = static_cast<Duration::rep>(most);
+  for (const LineLimit& line : limit.lines) {
+    const Duration each = time_on_line(line, request);
+    packets = take_from(*line.free_at, now, each, packets);
+    taken.push_back({line.free_at.get(), each, packets});
+    if (std::cmp_less(packets, least)) packets = 0;
+  }
+  // The line with the least credit decides, and the others get the rest back.
+  for (const Taken& from : taken) {
+    if (from.packets > packets) move_free_at(*from.free_at, MonoTime::min(), (packets - from.packets) * from.each);
+  }
+  return static_cast<std::size_t>(packets);
+}
+
+void Shaper::charge(MonoTime now, const Lane& lane, std::size_t packet_bytes) const {
+  const WayLimit* limit = has_limits_on(lane.path) ? limit_to(site_of(lane.peer), lane.path) : nullptr;
+  if (limit == nullptr) return;
+  for (const LineLimit& line : limit->lines)
+    move_free_at(*line.free_at, now, time_on_line(line, {lane.path, line_bytes(lane, packet_bytes)}));
 }
 
 }  // namespace framelock

@@ -36,6 +36,7 @@ struct TrafficCount {
   bool ends_silence = false;  ///< Nothing that was sent for a good while before one of them has come.
   std::uint32_t bytes = 0;    ///< Of those that the shaper lets out, with IP and UDP headers.
   std::uint32_t dropped = 0;  ///< Those of `packets` that the shaper had no room for.
+  Duration longest_wait{};    ///< For the shaper, after a frame should have left.
 };
 
 /// What workers tell the control thread of the packets that go one way.
@@ -53,14 +54,20 @@ class TrafficLog {
     if (last_flush_ != MonoTime{}) to_control_.standstills.post(standstill);
   }
 
-  void add_sent(Id peer, const Batch& batch, std::uint32_t sent_us, std::uint32_t packets,
-                std::uint32_t dropped) {
+  void add_sent(Id peer, const Batch& batch, std::uint32_t sent_us, std::uint32_t packets) {
     if (batch.path == kLan) return;
     TrafficCount& count = count_for(peer, batch.path, sent_us);
     count.packets += packets;
-    count.dropped += dropped;
-    count.bytes +=
-        static_cast<std::uint32_t>((packets - dropped) * (batch.packet_bytes + header_bytes(batch.peer)));
+    count.bytes += static_cast<std::uint32_t>(packets * (batch.packet_bytes + header_bytes(batch.peer)));
+  }
+  void add_dropped(Id peer, Path path, std::uint32_t sent_us, std::uint32_t packets) {
+    TrafficCount& count = count_for(peer, path, sent_us);
+    count.packets += packets;
+    count.dropped += packets;
+  }
+  void add_wait(Id peer, Path path, std::uint32_t sent_us, Duration wait) {
+    Duration& longest = count_for(peer, path, sent_us).longest_wait;
+    longest = std::max(longest, wait);
   }
 
   /// A packet's delay is believed only if it is the newest on its path, and authentic. Otherwise one flipped

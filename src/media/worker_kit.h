@@ -35,7 +35,7 @@ struct WorkerKit {
         encryptor(node.keyring(), self, media_session(host.random(), quickest_mode()),
                   dynamic_cast<BatchRoom*>(&port)),
         decryptor(node.keyring()),
-        shaper(port, commons.limits),
+        shaper(port, commons.limits, rate.period()),
         sent(commons.sent),
         arrived(commons.arrived),
         observer(host.make_observer(*this)) {}
@@ -43,14 +43,14 @@ struct WorkerKit {
   /// Whether this frame of what is placed as `flow` is this worker's.
   bool takes(Id flow, FrameNumber frame) const { return worker_for_frame(flow, frame, workers) == index; }
 
-  /// Sends the encryptor's batch.
+  /// Sends the encryptor's batch. On a path with a limit, the shaper must have been asked first.
   void send(const Lane& lane) { send(lane.peer, encryptor.batch(lane.path, lane.address)); }
   /// Sends packets that bear the same time as the encryptor's.
   void send(Id peer, const Batch& batch) {
     const auto packets = static_cast<std::uint32_t>(batch.bytes.size() / batch.packet_bytes);
-    const auto dropped = static_cast<std::uint32_t>(shaper.send(batch));
+    shaper.send(batch);
     counters.add(Count::kPacketsSent, packets);
-    sent.add_sent(peer, batch, encryptor.header().sent_us, packets, dropped);
+    sent.add_sent(peer, batch, encryptor.header().sent_us, packets);
   }
 
   Host& host;

@@ -50,7 +50,7 @@ Congestion CongestionDetector::detect(MonoTime now, const Loads& loads, Duration
     const bool is_step = (before.queue < kFullQueue / 2 && load.queue - before.queue > kNearlyFull) ||
                          (load.is_at_ports && !before.is_at_ports && !was_congested_);
     Excuse& excuse = excuses_[path];
-    excuse.route = is_step ? load.queue : std::min(excuse.route, load.queue);
+    excuse.route = std::min(is_step ? load.queue : excuse.route, load.queue - load.held);
     excuse.burst = std::min(std::max(excuse.burst - scaled(since_last, kLeastDrain), own_queue), load.queue);
     const Duration excused = std::max(excuse.route, excuse.burst);
     const bool is_queueing = load.queue > (load.is_at_ports ? excused + kGrowthAtPorts
