@@ -72,6 +72,8 @@ struct NetworkEvent {
   bool inbound = false;  ///< Only what `nodes` get.
   /// kLimit. Unless 0 it is a policer, with a bucket of this size and no queue.
   double burst_bytes = 0;
+  /// kLoss. The share of bits that flip, each of which also loses its packet. So large packets fare worst.
+  double bit_errors = 0;
 
   static constexpr Id kAnySite{};
 

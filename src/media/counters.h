@@ -28,11 +28,10 @@ enum class Count : std::uint8_t {
 };
 
 inline constexpr std::array<std::string_view, 17> kCountNames{
-    "packets_sent",     "packets_resent",        "packets_merged",    "packets_surplus",
-    "packets_untimely", "packets_other_version", "packets_malformed", "packets_forged",
-    "frames_merged",    "frames_too_late",       "frames_refused",    "frames_withdrawn",
-    "frames_shed",      "frames_disputed",       "packets_pushed",    "packets_kept_sealed",
-    "packets_over_limit"};
+    "packets_sent",          "packets_resent",    "packets_merged", "packets_surplus", "packets_untimely",
+    "packets_other_version", "packets_malformed", "packets_forged", "frames_merged",   "frames_too_late",
+    "frames_refused",        "frames_withdrawn",  "frames_shed",    "frames_disputed", "packets_pushed",
+    "packets_kept_sealed",   "packets_over_limit"};
 
 /// One worker's counts. Only it adds to them, so no addition needs a lock, and any thread may read.
 class Counters {

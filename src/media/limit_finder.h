@@ -45,8 +45,8 @@ class LimitFinder {
 
   /// In bytes a second.
   std::optional<double> rate() const { return rate_; }
-  /// The rate only keeps bursts small, and must not hold back a load that has grown. That is so until loss has
-  /// shown a rate to be too much, and again once no load has come near it for a while.
+  /// The rate only keeps bursts small, and must not hold back a load that has grown. That is so until loss
+  /// has shown a rate to be too much, and again once no load has come near it for a while.
   bool gives_way(MonoTime now) const;
   /// It is trying whether the loss ends when less is sent.
   bool is_thinning() const { return trial_ == Trial::kSlowly; }
@@ -92,10 +92,10 @@ class LimitFinder {
 
   std::optional<double> rate_;
   std::optional<MonoTime> last_near_;  ///< Set while the rate is one that loss has shown to be the most.
-  double offered_ = 0;                ///< The most, since the trial began.
-  double load_ = 0;                   ///< As last offered.
-  std::optional<double> leapt_from_;  ///< The rate that was tight.
-  int cuts_ = 0;                      ///< In a row.
+  double offered_ = 0;                 ///< The most, since the trial began.
+  double load_ = 0;                    ///< As last offered.
+  std::optional<double> leapt_from_;   ///< The rate that was tight.
+  int cuts_ = 0;                       ///< In a row.
   double rate_before_cuts_ = 0;
   MonoTime last_cut_;
   Duration hold_{};  ///< After a cut, before the rate grows.

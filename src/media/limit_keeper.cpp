@@ -311,7 +311,8 @@ void LimitKeeper::report(Status& status) const {
     add_limit({{"path", number}}, stated_rate(Id{}, path));
     for (const auto& [id, site] : watch.sites) {
       const double found = watch.suspects.contains(id) ? finder.rate().value_or(kNoLimit) : kNoLimit;
-      add_limit({{"path", number}, {"site", node_.show().name_of(id)}}, std::min(stated_rate(id, path), found));
+      add_limit({{"path", number}, {"site", node_.show().name_of(id)}},
+                std::min(stated_rate(id, path), found));
     }
     if (!finder.has_found_policer() && !finder.has_lost_batches()) continue;
     const std::string trouble =

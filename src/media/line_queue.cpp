@@ -28,13 +28,26 @@ bool LineQueue::passes(MonoTime now, const std::shared_ptr<SendJob>& job, const 
   const MonoTime expires =
       std::min(transmission.deadline, since + (limit->is_on_trial ? kit_.rate.period() / 2 : kLongestWait));
   std::deque<Waiting>& queue = way.queues[request.is_urgent ? 0 : 1];
-  queue.insert(std::ranges::upper_bound(queue, expires, {}, &Waiting::expires),
-               {job, span, lane.for_frame(job->placed_as, transmission.frame), stamp, request, since, expires});
+  const auto place_of = &Waiting::place;
+  // A line that is behind drops the end of each frame. Where two paths carry the same symbols, one takes them
+  // last first, so that together they still bring them all.
+  const bool is_reversed = !queue.empty() && queue.front().since < now &&
+                           is_second_copy(transmission.groups[span.group], lane, site);
+  const MonoTime place = is_reversed ? job->first_turn + (since - now) : now;
+  queue.insert(
+      is_reversed ? std::ranges::lower_bound(queue, place, {}, place_of)
+                  : std::ranges::upper_bound(queue, place, {}, place_of),
+      {job, span, lane.for_frame(job->placed_as, transmission.frame), stamp, request, place, since, expires});
   ++job->batches_waiting;
   shaper.waiting_bytes(lane.path) += span.packets() * request.line_bytes;
   way.limit = limit;
   wake_ = std::min(wake_, wake_of(way));
   return false;
+}
+
+bool LineQueue::is_second_copy(const SymbolGroup& group, const Lane& lane, Id site) const {
+  const auto goes_there = [&](const Lane& other) { return kit_.shaper.site_of(other.peer) == site; };
+  return std::count_if(group.lanes.data(), &lane, goes_there) % 2 == 1;
 }
 
 MonoTime LineQueue::ready_at(Way& way) const {
@@ -55,7 +68,7 @@ void LineQueue::serve(MonoTime now, std::vector<SendStep>& steps) {
     way.may_send = !way.is_empty() && ready_at(way) <= now;
   }
   // Ways that share the node's own line take its credit in the order of their first batches.
-  const auto urgency = [](Way& way) { return std::tuple(way.queues[0].empty(), way.first().front().expires); };
+  const auto urgency = [](Way& way) { return std::tuple(way.queues[0].empty(), way.first().front().place); };
   for (std::size_t bytes = 0; bytes < kMaxBatchBytes;) {
     Way* first = nullptr;
     for (auto& [where, way] : ways_) {
@@ -80,7 +93,8 @@ void LineQueue::drop_expired(MonoTime now, Way& way, std::vector<SendStep>& step
       const auto packets = static_cast<std::uint32_t>(batch.span.packets());
       kit_.shaper.waiting_bytes(batch.lane.path) -= packets * batch.request.line_bytes;
       kit_.counters.add(Count::kPacketsOverLimit, packets);
-      if (shows_full_path) kit_.sent.add_dropped(batch.lane.peer, batch.lane.path, stamp_us(batch.stamp), packets);
+      if (shows_full_path)
+        kit_.sent.add_dropped(batch.lane.peer, batch.lane.path, stamp_us(batch.stamp), packets);
       --batch.job->batches_waiting;
       steps.push_back(batch.job->step(false, batch.job->give_up(kit_.counters)));
     }
@@ -102,6 +116,7 @@ std::size_t LineQueue::send_first(MonoTime now, Way& way, std::vector<SendStep>&
   if (packets == waiting) --batch.job->batches_waiting;
   steps.push_back(batch.job->step(true, false));
   if (packets == waiting) queue.pop_front();
+  drop_expired(now, way, steps);
   way.may_send = way.may_send && !way.is_empty();
   return bytes;
 }

@@ -20,13 +20,15 @@ class LineQueue {
     Lane lane;  ///< To one worker.
     ShowTime stamp;
     Shaper::Request request;
+    MonoTime place;  ///< In the queue: as a rule, the time of its turn.
     MonoTime since;  ///< From when it is behind its pace.
     MonoTime expires;
   };
 
   explicit LineQueue(WorkerKit& kit) : kit_(kit) {}
 
-  /// Takes the credit for a batch, if the whole of it may leave now. Otherwise it keeps the batch.
+  /// Takes the credit for a batch, if the whole of it may leave now. Otherwise it keeps the batch. The lane
+  /// is one of its group's own.
   bool passes(MonoTime now, const std::shared_ptr<SendJob>& job, const BatchSpan& span, const Lane& lane,
               ShowTime stamp);
   /// Sends about a batch of what there is credit for, and drops what is out of time.
@@ -37,7 +39,7 @@ class LineQueue {
  private:
   /// One path to one site.
   struct Way {
-    /// What is on air, or may be about to be, and then the rest. Each is in order of expiry.
+    /// What is on air, or may be about to be, and then the rest.
     std::array<std::deque<Waiting>, 2> queues;
     const WayLimit* limit = nullptr;  ///< In this turn.
     bool may_send = false;
@@ -46,6 +48,7 @@ class LineQueue {
     std::deque<Waiting>& first() { return queues[queues[0].empty() ? 1 : 0]; }
   };
 
+  bool is_second_copy(const SymbolGroup& group, const Lane& lane, Id site) const;
   void drop_expired(MonoTime now, Way& way, std::vector<SendStep>& steps);
   /// Returns the bytes that have left.
   std::size_t send_first(MonoTime now, Way& way, std::vector<SendStep>& steps);

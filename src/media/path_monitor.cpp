@@ -212,7 +212,8 @@ std::array<PathLoad, kMaxPaths + 1> PathMonitor::loads(MonoTime now, Id site) co
               is_at_ports, limits_.is_tight(now, site, path)};
     }
   }
-  // The far end takes a queue that stands for a longer route, and sees none that what is on air goes ahead of.
+  // The far end takes a queue that stands for a longer route, and sees none that what is on air goes ahead
+  // of.
   for (const auto& [id, peer] : *peers) {
     for (const auto& [path, traffic] : peer.paths) {
       PathLoad& load = loads.at(path);

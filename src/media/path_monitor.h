@@ -39,7 +39,9 @@ class PathMonitor {
   /// several have full ports, it takes the best of those.
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
   /// As in LimitKeeper.
-  double stated_room(Id site, Path path, int senders) const { return limits_.stated_room(site, path, senders); }
+  double stated_room(Id site, Path path, int senders) const {
+    return limits_.stated_room(site, path, senders);
+  }
   MediaWays ways(MonoTime now, const NodeConfig& peer) const;
   /// As JointTrouble::has_exceeded, on the way to any node of the site.
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;

@@ -56,6 +56,7 @@ struct SendStep {
 struct SendJob {
   Transmission transmission;
   std::size_t packets_left = 0;  ///< That have not had their turn, counting each lane's.
+  MonoTime first_turn;
   std::size_t group = 0;
   std::size_t offset = 0;
   SymbolTable symbols;

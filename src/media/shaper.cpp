@@ -65,7 +65,8 @@ std::size_t Shaper::take(MonoTime now, const WayLimit& limit, const Request& req
   }
   // The line with the least credit decides, and the others get the rest back.
   for (const Taken& from : taken) {
-    if (from.packets > packets) move_free_at(*from.free_at, MonoTime::min(), (packets - from.packets) * from.each);
+    if (from.packets > packets)
+      move_free_at(*from.free_at, MonoTime::min(), (packets - from.packets) * from.each);
   }
   return static_cast<std::size_t>(packets);
 }

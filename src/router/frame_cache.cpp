@@ -36,15 +36,20 @@ GrainPtr FrameCache::get(Id flow, FrameNumber frame, Workers waiting) {
   return entry.grain;
 }
 
-void FrameCache::keep_only(FrameNumber first, FrameNumber last) {
-  const FrameNumber passed = first - first_.exchange(first);
+void FrameCache::keep_only(FrameNumber first, FrameNumber last, std::uint32_t lock) {
+  std::unique_lock range(range_mutex_);
+  if (std::pair(lock, last) < newest_end_) return;
   // When time has stepped back, any shelf may have a frame that is now too far ahead.
-  const FrameNumber shelves = passed < 0 ? kShelves : std::min(passed, kShelves);
-  for (FrameNumber frame = first - shelves; frame < first; ++frame) {
+  const bool has_stepped_back = last < std::exchange(newest_end_, {lock, last}).second;
+  const FrameNumber passed = first - first_.exchange(first);
+  range.unlock();
+  for (FrameNumber frame = first - (has_stepped_back ? kShelves : std::min(passed, kShelves)); frame < first;
+       ++frame) {
     Shelf& shelf = shelf_of(frame);
-    const std::scoped_lock lock(shelf.mutex);
-    erase_if(shelf.entries,
-             [&](const auto& entry) { return entry.first.first < first || entry.first.first > last; });
+    const std::scoped_lock shelved(shelf.mutex);
+    erase_if(shelf.entries, [&](const auto& entry) {
+      return entry.first.first < first || (has_stepped_back && entry.first.first > last);
+    });
   }
 }
 

@@ -23,8 +23,10 @@ class FrameCache {
   bool has_any_begun(Id flow, FrameNumber first, FrameNumber last);
   /// Null if it is not here, and then `waiting` are among those that `put` returns.
   GrainPtr get(Id flow, FrameNumber frame, Workers waiting = 0);
-  /// Lets go of all frames outside this range, and takes no earlier ones from now on.
-  void keep_only(FrameNumber first, FrameNumber last);
+  /// Lets go of all frames outside this range, and takes no earlier ones from now on. `lock` is the
+  /// Timebase's. Under the same one, a range that ends earlier than the last is that of a worker which has
+  /// been held up, and changes nothing.
+  void keep_only(FrameNumber first, FrameNumber last, std::uint32_t lock = 0);
 
  private:
   static constexpr FrameNumber kShelves = 16;
@@ -44,6 +46,8 @@ class FrameCache {
 
   std::array<Shelf, kShelves> shelves_;
   std::atomic<FrameNumber> first_ = 0;
+  std::mutex range_mutex_;
+  std::pair<std::uint32_t, FrameNumber> newest_end_;  ///< Of a range, after its lock.
 };
 
 }  // namespace framelock

@@ -14,7 +14,7 @@ struct Congestion {
   bool is_losing = false;         ///< One of them has heavy loss.
   bool were_full_lately = false;  ///< An earlier queue, on all of them, has not long been gone.
   bool have_narrowed = false;     ///< As in PathMonitor.
-  bool are_tight = false;  ///< Their limits are known to have no room for spare protection.
+  bool are_tight = false;         ///< Their limits are known to have no room for spare protection.
 };
 
 class CongestionDetector {

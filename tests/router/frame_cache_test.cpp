@@ -23,11 +23,28 @@ TEST(FrameCache, KeepsJustItsRangeHoweverTimeMoves) {
     cache.keep_only(100, 150);
     const auto grain = std::make_shared<const Grain>();
     for (FrameNumber frame = 95; frame <= 150; ++frame) cache.put(kFlow, frame, grain);
-    cache.keep_only(first, first + 50);
+    cache.keep_only(first, first + 50, first < 100 ? 1 : 0);
     EXPECT_EQ(grain.use_count() - 1, std::max<FrameNumber>(51 - std::abs(first - 100), 0)) << first;
     for (FrameNumber frame = 100; frame <= 150; ++frame)
       EXPECT_EQ(cache.get(kFlow, frame) != nullptr, frame >= first && frame <= first + 50) << first;
   }
+}
+
+TEST(FrameCache, AWorkerThatWasHeldUpErasesNothingOfTheOthers) {
+  FrameCache cache;
+  cache.keep_only(100, 150);
+  cache.put(kFlow, 145, std::make_shared<const Grain>());
+  cache.keep_only(80, 130);
+  cache.keep_only(81, 131);
+  EXPECT_NE(cache.get(kFlow, 145), nullptr);
+}
+
+TEST(FrameCache, ALongerDelayTakesEarlierFramesAgain) {
+  FrameCache cache;
+  cache.keep_only(100, 150);
+  cache.keep_only(80, 150);
+  cache.put(kFlow, 90, std::make_shared<const Grain>());
+  EXPECT_NE(cache.get(kFlow, 90), nullptr);
 }
 
 }  // namespace

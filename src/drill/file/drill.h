@@ -181,6 +181,7 @@ struct Event {
   double loss_burst = 1;
   double mbps = 0;
   double burst_bytes = 0;
+  double bit_errors = 0;
   Disk disk = Disk::kKept;
   bool gently = false;  ///< A kill by SIGTERM, as for an upgrade.
   int switches = 0;

@@ -77,7 +77,9 @@ class EventReader {
         break;
       case EventKind::kLoss:
         event.share = table["loss"].number(
-            0, 1, table["loss_burst"] ? std::optional(drill_.network.loss) : std::nullopt);
+            0, 1,
+            table["loss_burst"] || table["bit_errors"] ? std::optional(drill_.network.loss) : std::nullopt);
+        event.bit_errors = table["bit_errors"].number(0, 1, 0);
         event.loss_burst = table["loss_burst"].number(1, kMaxLossBurst, drill_.network.loss_burst);
         break;
       case EventKind::kDuplicate:

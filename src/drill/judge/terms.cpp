@@ -12,6 +12,7 @@ bool does_little_harm(const Event& event) {
   constexpr Duration kMildDelay = 5ms;
   using enum EventKind;
   if (event.links.paths.size() == 1) return true;
+  if (event.bit_errors > 0) return false;
   if (event.kind == kLoss || event.kind == kCorrupt) return event.share * event.loss_burst <= kMildLoss;
   return (event.kind == kDelay || event.kind == kJitter) && event.amount <= kMildDelay;
 }

@@ -69,7 +69,8 @@ std::optional<NetworkEvent> network_event(const Event& event) {
       .mbps = event.mbps,
       .queue = event.amount,
       .inbound = event.inbound,
-      .burst_bytes = event.burst_bytes};
+      .burst_bytes = event.burst_bytes,
+      .bit_errors = event.bit_errors};
   if (event.links.second != kAnySite) planned.other = id_of(event.links.second);
   for (const std::string& node : event.nodes) planned.nodes.push_back(id_of(node));
   return planned;

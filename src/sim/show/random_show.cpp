@@ -44,6 +44,7 @@ class RandomShowWriter {
     // Small frames have from one packet to a dozen, and real ones up to 1,100.
     mbps_ = sliced_                     ? dice_.pick<double>({90, 150})
             : real_sizes_               ? dice_.pick<double>({20, 50, 300})
+            : kind_ == CastKind::kBulky ? dice_.pick<double>({3, 10, 20})
             : kind_ == CastKind::kHeavy ? dice_.pick<double>({10, 20, 50})
                                         : dice_.pick<double>({0.1, 0.1, 0.3, 1, 3});
     write("mbps = {}\n", mbps_);

@@ -37,6 +37,7 @@ enum class CastKind : std::uint8_t {
   kFollowers,   ///< As kPlain, and every production has outputs that follow its first.
   kOneWarmHub,  ///< Every camera is carried, and the delay may have time to spare.
   kHeavy,       ///< One hub, and frames of dozens of packets, so that they are most of its load.
+  kBulky,       ///< As kPlain, with frames of so many packets that a line's limit holds some back.
   kCascades,    ///< One or two productions take another's output, and now and then a venue stands in a hub.
   kFarHubs,     ///< Kestrel's rate, delay and paths, and three hubs 80 ms apart.
   /// Hubs at any distances, any of which may be the home. Now and then a second delay, or real frame sizes.

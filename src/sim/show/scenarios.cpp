@@ -5,6 +5,7 @@
 #include <cmath>
 #include <utility>
 
+#include "sim/show/random_lines.h"
 #include "sim/show/random_show.h"
 
 namespace framelock::sim {
@@ -14,6 +15,8 @@ namespace {
 /// cut.
 constexpr double kRejoinS = 3;
 constexpr double kColdStartS = 4;
+/// The limit of a policer that has gone holds back no frame after this.
+constexpr double kPolicerForgottenS = 10;
 
 std::string list(const std::vector<std::string>& names) {
   return fmt::format(R"(["{}"])", fmt::join(names, R"(", ")"));
@@ -42,6 +45,8 @@ CastKind cast_for(Scenario scenario) {
       return CastKind::kCascades;
     case Scenario::kFollowers:
       return CastKind::kFollowers;
+    case Scenario::kLines:
+      return CastKind::kBulky;
     default:
       return CastKind::kPlain;
   }
@@ -223,6 +228,33 @@ class FaultWriter {
                                                   std::max(0.0, 200 - show_.delay_ms) / 1000);
     event(at, lasts, fmt::format("do = \"{}\nnode = \"{}\"\n{}", how, node, excuses));
     end_s_ += 1.5;
+  }
+
+  /// Lines are ordered for the show as it is, and not for a burst of cold takes.
+  void lines() {
+    const double at = between(0.2, 1.5);
+    const std::string venue = dice_.pick(show_.venues);
+    const auto kind = dice_.below(10);
+    if (kind == 0) {
+      // Up to a tenth of full packets.
+      const double share = between(0.3, 1) * 0.1 / (8 * show_.mtu);
+      event(at, between(5, 15),
+            fmt::format("do = \"loss\"\nsite = \"{}\"\nbit_errors = {:.9f}\n", venue, share));
+    } else if (kind == 1) {
+      const double mbps = show_.copy_mbps * between(0.5, 2);
+      const int bucket = dice_.pick<int>({14'000, 100'000});
+      event(at, between(1, 6),
+            fmt::format("do = \"limit\"\nsite = \"{0}\"\nmbps = {1:.1f}\nburst_bytes = {2}\nexcuses = "
+                        "[\"{0}\"]\nrecover_s = {3}\n",
+                        venue, mbps, bucket, kPolicerForgottenS));
+      end_s_ += kPolicerForgottenS + 2;
+    } else {
+      changed_ = true;
+      const double lasts = between(0.1, 2);
+      event(at, lasts, single_fault());
+    }
+    end_s_ += 2;
+    events_ += draw_stated_lines(dice_, text());
   }
 
   std::string text() const {
@@ -498,6 +530,9 @@ std::string draw_drill(Scenario scenario, std::uint64_t seed) {
       break;
     case Scenario::kSickStorm:
       playwright.storm(0, 0.6);
+      break;
+    case Scenario::kLines:
+      playwright.lines();
       break;
     case Scenario::kSlices:
     case Scenario::kCascades:

@@ -25,6 +25,7 @@ enum class Scenario : std::uint8_t {
   kCascades,   ///< One fault at a time, or a storm, while productions take each other's outputs.
   kFollowers,  ///< One fault at a time, or a storm, while outputs follow another and are also cut by
                ///< themselves.
+  kLines,      ///< Stated capacities and their policers, with one fault, bit errors or a passing policer.
 };
 
 inline const std::map<std::string, Scenario> kScenarios{{"single", Scenario::kSingle},
@@ -42,7 +43,8 @@ inline const std::map<std::string, Scenario> kScenarios{{"single", Scenario::kSi
                                                         {"sick-storm", Scenario::kSickStorm},
                                                         {"slices", Scenario::kSlices},
                                                         {"cascades", Scenario::kCascades},
-                                                        {"followers", Scenario::kFollowers}};
+                                                        {"followers", Scenario::kFollowers},
+                                                        {"lines", Scenario::kLines}};
 
 std::string draw_drill(Scenario scenario, std::uint64_t seed);
 
