@@ -37,7 +37,7 @@ constexpr double kSmoothRate = 4.0 / 3;
 /// Spare protection multiplies a path's load by up to this.
 constexpr double kMostProtection = 2.6;
 constexpr double kMargin = 0.95;
-/// The rate has gone on growing while the news was on its way.
+/// The rate has gone on growing while the news was on its way, and a full bucket has passed more at first.
 constexpr double kMarginOfGrowth = 0.8;
 constexpr int kMostFruitlessCuts = 3;
 constexpr double kLeastRate = 125e3;
@@ -193,6 +193,12 @@ LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& samp
     return now >= next_trial_ ? cut(now, rate, sample) : Change::kNone;
   cuts_ = 0;
   if (gives_way(now)) rate_ = rate = std::max(rate, kSmoothRate * sample.offered);
+  // No shedding has made the load fit, so there is no frame to lose by seeing whether the policer has gone.
+  overflows_ = sample.overflows ? overflows_ + 1 : 0;
+  if (overflows_ >= kLeastLossySamples && last_near_) {
+    leapt_from_ = leapt_from_.value_or(rate);
+    last_near_.reset();
+  }
   if (now < last_cut_ + hold_) return Change::kNone;
   // To creep past a policer would cost frames that have no spare protection. So that returns in one step.
   if (is_tight(now)) {
@@ -222,12 +228,13 @@ LimitFinder::Change LimitFinder::cut(MonoTime now, double rate, const Sample& sa
   const bool is_growing = now > last_cut_ + hold_;
   const double passed = 1 - std::min(sample.loss, kLossOfBatches);
   if (leapt_from_ && now < last_cut_ + hold_ + kLeapShowsIn) {
-    rate_ = std::max(*leapt_from_, kMargin * sample.offered * (1 - sample.loss));
+    rate_ = std::max(*leapt_from_, kMarginOfGrowth * sample.offered * (1 - sample.loss));
   } else {
     rate_ = std::max((is_growing ? kMarginOfGrowth : kMargin) * rate * passed, kLeastRate);
   }
   if (is_growing) hold_ = std::min(kHoldGrowth * hold_, kLongestHold);
   leapt_from_.reset();
+  overflows_ = 0;
   last_near_ = last_cut_ = now;
   return Change::kTrying;
 }

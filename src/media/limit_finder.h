@@ -21,6 +21,7 @@ class LimitFinder {
     double least_loss = 0;  ///< On the way to any one peer. A line's trouble touches them all.
     double probe_loss = 0;  ///< As in PathHealth, and the mean of the peers.
     int peers = 0;
+    bool overflows = false;  ///< The node's own limit has dropped more than frames can spare.
     bool has_queue = false;
     bool is_silent = false;  ///< For seconds, probes have passed and no media has.
     /// All other paths are sound, and spare protection covers this one. A limit would gain no frame, and
@@ -95,6 +96,7 @@ class LimitFinder {
   double offered_ = 0;                 ///< The most, since the trial began.
   double load_ = 0;                    ///< As last offered.
   std::optional<double> leapt_from_;   ///< The rate that was tight.
+  int overflows_ = 0;                  ///< Samples in a row.
   int cuts_ = 0;                       ///< In a row.
   double rate_before_cuts_ = 0;
   MonoTime last_cut_;

@@ -21,6 +21,9 @@ constexpr std::uint64_t kLeastPackets = 100;
 constexpr Duration kLoadMemory = 250ms;
 /// The rest is for probes and messages, which pass no shaper.
 constexpr double kMediaShare = 0.98;
+/// The share of its packets that a copy can lose. A gateway on a full path goes Lean, and a router does not.
+constexpr double kSpareOfLeanCopy = 0.05;
+constexpr double kSpareOfFullCopy = 0.5;
 constexpr double kNoLimit = std::numeric_limits<double>::infinity();
 
 double mbps_of(double bytes_per_second) { return bytes_per_second / bytes_in(1, 1s); }
@@ -106,8 +109,9 @@ void LimitKeeper::add(Id peer, Path path, ShowTime begin, const Tally& interval)
   Watch::Peer* known = lookup(watch.peers, peer);
   if (known == nullptr || node_.timebase().mono(begin) < std::max(watch.changed, known->last_down)) return;
   Tally& tally = known->tally;
-  tally = {tally.intervals + interval.intervals, tally.packets + interval.packets,
-           tally.bytes + interval.bytes, tally.lost + interval.lost, tally.has_queue || interval.has_queue};
+  tally = {tally.intervals + interval.intervals,  tally.packets + interval.packets,
+           tally.bytes + interval.bytes,          tally.lost + interval.lost,
+           tally.has_queue || interval.has_queue, tally.dropped + interval.dropped};
 }
 
 void LimitKeeper::Watch::follow_peers(MonoTime now, Duration since_last, Node& node, Path path) {
@@ -139,6 +143,7 @@ LimitKeeper::Watch::Sum LimitKeeper::Watch::sum(MonoTime now, Node& node, Path p
     all.intervals = std::max(all.intervals, tally.intervals);
     all.packets += tally.packets;
     all.lost += tally.lost;
+    all.dropped += tally.dropped;
     sample.offered += static_cast<double>(tally.bytes) / to_seconds(tally.intervals * kIntervalLength);
     sample.least_loss =
         std::min(sample.least_loss, static_cast<double>(tally.lost) / static_cast<double>(tally.packets));
@@ -150,6 +155,8 @@ LimitKeeper::Watch::Sum LimitKeeper::Watch::sum(MonoTime now, Node& node, Path p
   sample.span = all.intervals * kIntervalLength;
   sample.loss = static_cast<double>(all.lost) / static_cast<double>(all.packets);
   sample.probe_loss /= sample.peers;
+  const double dropped = static_cast<double>(all.dropped) / static_cast<double>(all.packets + all.dropped);
+  sample.overflows = dropped > (node.self().role == Role::kRouter ? kSpareOfFullCopy : kSpareOfLeanCopy);
   // A peer that has not been counted has had its share too.
   sample.offered *= static_cast<double>(sent_to) / sample.peers;
   return {sample, all.intervals >= kLeastIntervals && all.packets >= kLeastPackets};
@@ -290,14 +297,22 @@ bool LimitKeeper::is_tight(MonoTime now, Id site, Path path) const {
   return watch.suspects.contains(site) && watch.finder.is_tight(now);
 }
 
-double LimitKeeper::stated_room(Id site, Path path, int senders) const {
+LimitKeeper::Room LimitKeeper::room(Id site, Path path, int senders) const {
   const Watch& watch = paths_.at(path);
   const Watch::Site* known = lookup(watch.sites, site);
-  if (known == nullptr || known->load <= 0) return kNoLimit;
+  if (known == nullptr || known->load <= 0) return {};
   double elsewhere = 0;
-  for (const auto& [id, other] : watch.sites) elsewhere += id != site ? other.load : 0;
-  return std::min(stated_rate(site, path) / senders, stated_rate(Id{}, path) / senders - elsewhere) /
-         known->load;
+  double to_other_suspects = 0;
+  for (const auto& [id, other] : watch.sites) {
+    if (id == site) continue;
+    elsewhere += other.load;
+    if (watch.remedy.sites.contains(id)) to_other_suspects += other.load;
+  }
+  const double stated =
+      std::min(stated_rate(site, path) / senders, stated_rate(Id{}, path) / senders - elsewhere);
+  const bool is_held = watch.remedy.sites.contains(site) && !watch.remedy.gives_way;
+  const double found = is_held ? watch.remedy.rate.value_or(kNoLimit) - to_other_suspects : kNoLimit;
+  return {stated / known->load, found / known->load};
 }
 
 void LimitKeeper::report(Status& status) const {

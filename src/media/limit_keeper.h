@@ -2,6 +2,8 @@
 // control thread.
 #pragma once
 
+#include <limits>
+
 #include "media/blocked_paths.h"
 #include "media/shaper.h"
 
@@ -19,6 +21,7 @@ class LimitKeeper {
     std::uint64_t bytes = 0;
     std::uint64_t lost = 0;
     bool has_queue = false;
+    std::uint64_t dropped = 0;  ///< By the shaper, beside `packets`.
   };
 
   void note_sent(MonoTime now, const NodeConfig& peer, Path path, std::size_t bytes);
@@ -28,9 +31,13 @@ class LimitKeeper {
   std::vector<std::pair<Id, Path>> poll(MonoTime now);
   /// As in LimitFinder.
   bool is_tight(MonoTime now, Id site, Path path) const;
-  /// How many times its present load to that site the stated lines would take, beside what goes elsewhere.
-  /// Each of the `senders` on them sends as much as this node. Infinity if none is stated.
-  double stated_room(Id site, Path path, int senders) const;
+  /// How many times its present load to one site a path would take, beside what goes elsewhere.
+  struct Room {
+    double stated = std::numeric_limits<double>::infinity();
+    double found = std::numeric_limits<double>::infinity();
+  };
+  /// Each of the `senders` on the stated lines sends as much as this node.
+  Room room(Id site, Path path, int senders) const;
   void report(Status& status) const;
 
  private:

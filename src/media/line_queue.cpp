@@ -5,6 +5,10 @@
 namespace framelock {
 namespace {
 
+/// Behind a queue that stands, every frame would else end at its very deadline, where a thread that is held
+/// up sends it late, and a router has no time left to pass it on.
+constexpr Duration kInHand = 5ms;
+
 bool is_urgent(Priority priority) { return priority == Priority::kOnAir || priority == Priority::kBacklog; }
 
 }  // namespace
@@ -24,15 +28,16 @@ bool LineQueue::passes(MonoTime now, const std::shared_ptr<SendJob>& job, const 
       shaper.take(now, *limit, request, span.packets(), span.packets()) > 0)
     return true;
 
+  std::deque<Waiting>& queue = way.queues[request.is_urgent ? 0 : 1];
+  const bool is_behind = !queue.empty() && queue.front().since < now;
   const MonoTime since = std::max(now, transmission.finish_by);
   const MonoTime expires =
-      std::min(transmission.deadline, since + (limit->is_on_trial ? kit_.rate.period() / 2 : kLongestWait));
-  std::deque<Waiting>& queue = way.queues[request.is_urgent ? 0 : 1];
+      std::min({transmission.deadline, is_behind ? std::max(since, transmission.deadline - kInHand) : kNever,
+                since + (limit->is_on_trial ? kit_.rate.period() / 2 : kLongestWait)});
   const auto place_of = &Waiting::place;
   // A line that is behind drops the end of each frame. Where two paths carry the same symbols, one takes them
   // last first, so that together they still bring them all.
-  const bool is_reversed = !queue.empty() && queue.front().since < now &&
-                           is_second_copy(transmission.groups[span.group], lane, site);
+  const bool is_reversed = is_behind && is_second_copy(transmission.groups[span.group], lane, site);
   const MonoTime place = is_reversed ? job->first_turn + (since - now) : now;
   queue.insert(
       is_reversed ? std::ranges::lower_bound(queue, place, {}, place_of)
@@ -64,6 +69,7 @@ void LineQueue::serve(MonoTime now, std::vector<SendStep>& steps) {
   for (auto& [where, way] : ways_) {
     if (way.is_empty()) continue;
     way.limit = kit_.shaper.limit_to(where.first, where.second);
+    tell_wait(now, way);
     drop_expired(now, way, steps);
     way.may_send = !way.is_empty() && ready_at(way) <= now;
   }
@@ -81,13 +87,20 @@ void LineQueue::serve(MonoTime now, std::vector<SendStep>& steps) {
   for (auto& [where, way] : ways_) wake_ = std::min(wake_, wake_of(way));
 }
 
+/// What is idle waits for all that is on air, and so for longer than the queue is long.
+void LineQueue::tell_wait(MonoTime now, const Way& way) {
+  if (way.limit == nullptr || way.limit->is_on_trial) return;
+  for (const std::deque<Waiting>& queue : way.queues) {
+    if (queue.empty() || queue.front().since >= now) continue;
+    const Waiting& oldest = queue.front();
+    kit_.sent.add_wait(oldest.lane.peer, oldest.lane.path, stamp_us(oldest.stamp),
+                       std::min(now - oldest.since, kit_.shaper.backlog(*way.limit, oldest.lane.path)));
+  }
+}
+
 void LineQueue::drop_expired(MonoTime now, Way& way, std::vector<SendStep>& steps) {
   const bool shows_full_path = way.limit == nullptr || !way.limit->is_on_trial;
   for (std::deque<Waiting>& queue : way.queues) {
-    if (shows_full_path && !queue.empty()) {
-      const Waiting& oldest = queue.front();
-      kit_.sent.add_wait(oldest.lane.peer, oldest.lane.path, stamp_us(oldest.stamp), now - oldest.since);
-    }
     for (; !queue.empty() && queue.front().expires <= now; queue.pop_front()) {
       const Waiting& batch = queue.front();
       const auto packets = static_cast<std::uint32_t>(batch.span.packets());

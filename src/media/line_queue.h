@@ -49,6 +49,7 @@ class LineQueue {
   };
 
   bool is_second_copy(const SymbolGroup& group, const Lane& lane, Id site) const;
+  void tell_wait(MonoTime now, const Way& way);
   void drop_expired(MonoTime now, Way& way, std::vector<SendStep>& steps);
   /// Returns the bytes that have left.
   std::size_t send_first(MonoTime now, Way& way, std::vector<SendStep>& steps);

@@ -110,7 +110,7 @@ bool PathMonitor::on_report(MonoTime now, const Message& message) {
       const std::uint32_t sent = traffic.sent[*report->interval] - traffic.dropped[*report->interval];
       limits_.add(message.from, path, start_of(*report->interval, node_.timebase().show(now)),
                   {1, sent, traffic.sent_bytes[*report->interval], sent - std::min(sent, news.packets),
-                   now - traffic.last_full < kSettlingTime});
+                   now - traffic.last_full < kSettlingTime, traffic.dropped[*report->interval]});
     }
     // Packets that have yet to come may be late or lost, but those that have come show that a loss is over.
     if (report->interval && report->interval == peer->settled) {

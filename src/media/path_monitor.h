@@ -38,10 +38,7 @@ class PathMonitor {
   /// By Path. Where a site's nodes differ it takes the best, since a path's troubles touch them all. If
   /// several have full ports, it takes the best of those.
   std::array<PathLoad, kMaxPaths + 1> loads(MonoTime now, Id site) const;
-  /// As in LimitKeeper.
-  double stated_room(Id site, Path path, int senders) const {
-    return limits_.stated_room(site, path, senders);
-  }
+  LimitKeeper::Room room(Id site, Path path, int senders) const { return limits_.room(site, path, senders); }
   MediaWays ways(MonoTime now, const NodeConfig& peer) const;
   /// As JointTrouble::has_exceeded, on the way to any node of the site.
   bool have_failed_together(MonoTime now, Id site, MonoTime since, Duration longest_way) const;

@@ -48,6 +48,13 @@ MonoTime Shaper::ready_at(const WayLimit& limit, const Request& request) const {
   return ready;
 }
 
+Duration Shaper::backlog(const WayLimit& limit, Path path) const {
+  Duration longest{};
+  for (const LineLimit& line : limit.lines)
+    longest = std::max(longest, time_on_line(line, {path, waiting_bytes(path)}));
+  return longest;
+}
+
 std::size_t Shaper::take(MonoTime now, const WayLimit& limit, const Request& request, std::size_t least,
                          std::size_t most) const {
   struct Taken {

@@ -82,6 +82,8 @@ class Shaper {
                    std::size_t most) const;
   /// For a small packet that cannot wait. Those behind it wait the longer.
   void charge(MonoTime now, const Lane& lane, std::size_t packet_bytes) const;
+  /// How long all that waits on the path, at any worker, would take to leave.
+  Duration backlog(const WayLimit& limit, Path path) const;
   std::atomic<std::size_t>& waiting_bytes(Path path) const { return shared_.waiting_bytes.at(path); }
 
   /// Its credit must have been taken.

@@ -64,6 +64,9 @@ void CongestionController::update(MonoTime now, const Congestion& congestion, De
 
   // A shaper's queue is no longer route, however slowly it drains.
   if (congestion.are_tight && parity_ == LeanParity::kBareWasNoHelp) parity_ = LeanParity::kBare;
+  // Under such a limit a trouble never ends, and its copies must not be bare for good.
+  if (congestion.are_tight && congestion.have_room_for_lean && now >= next_step_ && !is_queueing_)
+    parity_ = LeanParity::kUsual;
 
   const bool is_a_path_clear = congestion.clear_paths > 0;
   if ((congestion.is_losing && !is_covered) || (is_queueing_ && has_outgrown_cut(demand)) ||

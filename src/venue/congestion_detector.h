@@ -7,14 +7,15 @@ namespace framelock {
 
 /// What the paths to one hub show at one moment.
 struct Congestion {
-  int paths = 0;                  ///< In use.
-  int clear_paths = 0;            ///< With hardly any queue or loss.
-  std::vector<Path> full;         ///< With a standing queue, or heavy loss.
-  Duration queue{};               ///< The longest of those queues.
-  bool is_losing = false;         ///< One of them has heavy loss.
-  bool were_full_lately = false;  ///< An earlier queue, on all of them, has not long been gone.
-  bool have_narrowed = false;     ///< As in PathMonitor.
-  bool are_tight = false;         ///< Their limits are known to have no room for spare protection.
+  int paths = 0;                    ///< In use.
+  int clear_paths = 0;              ///< With hardly any queue or loss.
+  std::vector<Path> full;           ///< With a standing queue, or heavy loss.
+  Duration queue{};                 ///< The longest of those queues.
+  bool is_losing = false;           ///< One of them has heavy loss.
+  bool were_full_lately = false;    ///< An earlier queue, on all of them, has not long been gone.
+  bool have_narrowed = false;       ///< As in PathMonitor.
+  bool are_tight = false;           ///< Their limits are known to have no room for spare protection.
+  bool have_room_for_lean = false;  ///< But they have for the usual parity of a lean copy.
 };
 
 class CongestionDetector {

@@ -6,6 +6,7 @@
 #include "venue/backlog_gate.h"
 #include "venue/carried_starts.h"
 #include "venue/congestion_controller.h"
+#include "venue/parity_room.h"
 #include "venue/risk_cache.h"
 #include "venue/send_order.h"
 #include "venue/twin_watch.h"
@@ -66,7 +67,7 @@ class SubscriptionTable {
     CarriedStarts starts;
     bool had_time = false;  ///< When those were last set.
     double loss = 0;
-    bool lacks_stated_room = false;        ///< For spare protection, while it is Lean.
+    ParityRoom room;                       ///< While it is Lean.
     MonoTime last_full;                    ///< When its paths or ports were last full, or it was Lean.
     std::optional<int> lanes_up;           ///< Empty while it asks for nothing.
     std::map<Id, FrameNumber> shed_until;  ///< By flow: the first frame that may be sent again.
@@ -95,7 +96,6 @@ class SubscriptionTable {
                      FrameNumber oldest_due) const;
   std::set<Id> backlogs_in(const std::vector<Request>& requests) const;
   static void admit_backlogs(Hub& hub, const std::set<Id>& wanted, std::vector<Request>& requests);
-  bool lacks_stated_room(Id site, const Hub& hub) const;
   int lanes_up(MonoTime now, Id site) const;
   Route route_for(MonoTime now, const NodeConfig& subscriber, const Subscription& subscription,
                   const std::vector<Id>& peers);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "link/rig.h"
 #include "media/pictures.h"
 
@@ -40,7 +42,8 @@ class Sending : public testing::Test {
 
   Rig rig;
   WorkerCommons commons{test_pool(1000)};
-  WorkerKit kit{rig.start("v1"), 0, commons};
+  Node& node = rig.start("v1");
+  WorkerKit kit{node, 0, commons};
   Sender sender{kit};
   Duration now{};
   std::vector<Sent> sent;
@@ -55,6 +58,85 @@ TEST_F(Sending, TheMostUrgentGoesFirst) {
   EXPECT_EQ(sent.size(), 4 * 1080);
   EXPECT_TRUE(std::ranges::is_sorted(sent, {}, &Sent::frame));
   EXPECT_EQ(commons.pool->used_bytes(), 0);
+}
+
+/// Both paths to hub a carry 10 MB/s, which is a full packet in about 0.11 ms.
+class SendingOnLimitedLines : public Sending {
+ protected:
+  static constexpr double kBytesPerSecond = 1e7;
+
+  SendingOnLimitedLines() {
+    Limits limits{node.shared_show()};
+    for (const Path path : {1, 2}) {
+      limits.ways[{id_of("a"), path}].lines.push_back(
+          {std::make_shared<LineLimit::FreeAt>(), kBytesPerSecond});
+      limits.limited.set(path);
+    }
+    commons.limits.published.publish(std::move(limits));
+    kit.shaper.refresh();
+    rig.world.tap = [this](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+      bytes_at[{batch.path, now}] += batch.bytes.size();
+      batch.for_each_packet([&](Bytes packet) {
+        const PacketHeader header = Packet::parse(packet)->header;
+        sent.push_back({header.frame(), now});
+        symbols[header.frame()].insert(header.index);
+      });
+      return false;
+    };
+  }
+
+  /// A frame of 200 symbols, which each path carries whole, in 22 ms.
+  void add_copies(FrameNumber frame, Priority priority, Duration deadline) {
+    const GrainPtr picture = picture_of(commons.pool, Buffer(200'000));
+    const Shape shape(picture->bytes, picture->symbol_bytes);
+    const Rows data = first_rows(shape.data_rows);
+    sender.add({PacketKind::kOutput, Id{1}, frame, picture,
+                group_symbols({{{id_of("a/r1"), 1}, data}, {{id_of("a/r1"), 2}, data}}, shape), priority,
+                MonoTime(now + 5ms), MonoTime(deadline)});
+  }
+
+  std::map<std::pair<Path, Duration>, std::size_t> bytes_at;
+  std::map<FrameNumber, std::set<std::uint32_t>> symbols;
+};
+
+TEST_F(SendingOnLimitedLines, BurstsAreSmallAndTheLineIsNeverIdle) {
+  run_until(1ms);
+  add_copies(1, Priority::kOnAir, 1s);
+  run_until(1s);
+  ASSERT_EQ(sent.size(), 400);
+  EXPECT_NEAR(to_ms(sent.back().at), 22, 1);
+  for (const auto& [when, bytes] : bytes_at) EXPECT_LE(bytes, kBytesPerSecond * to_seconds(Shaper::kBurst));
+  EXPECT_EQ(commons.pool->used_bytes(), 0);
+  EXPECT_EQ(commons.limits.waiting_bytes[1], 0);
+}
+
+TEST_F(SendingOnLimitedLines, WhatIsOutOfTimeIsDroppedAndCounted) {
+  add_copies(1, Priority::kOnAir, 10ms);
+  run_until(1s);
+  EXPECT_LT(sent.back().at, 10ms);
+  EXPECT_EQ(kit.counters[Count::kFramesTooLate], 1);
+  EXPECT_EQ(kit.counters[Count::kPacketsSent], sent.size());
+  EXPECT_EQ(kit.counters[Count::kPacketsOverLimit], 400 - sent.size());
+  EXPECT_EQ(commons.pool->used_bytes(), 0);
+}
+
+TEST_F(SendingOnLimitedLines, AFrameOnAirGoesAheadOfOneThatIsWaiting) {
+  add_copies(1, Priority::kCarried, 1s);
+  run_until(6ms);
+  add_copies(2, Priority::kOnAir, 1s);
+  run_until(1s);
+  EXPECT_EQ(sent.size(), 800);
+  EXPECT_EQ(sent.back().frame, 1);
+}
+
+TEST_F(SendingOnLimitedLines, TwoPathsThatEachDropAThirdStillBringEveryFrame) {
+  for (FrameNumber frame = 0; frame < 50; ++frame) {
+    add_copies(frame, Priority::kOnAir, now + 60ms);
+    run_until(now + 15ms);
+  }
+  run_until(2s);
+  EXPECT_GT(kit.counters[Count::kPacketsOverLimit], 50 * 400 / 5);
+  for (FrameNumber frame = 0; frame < 50; ++frame) EXPECT_EQ(symbols[frame].size(), 200) << frame;
 }
 
 TEST_F(Sending, FramesThatNeverGetTheirTurnAreLetGo) {

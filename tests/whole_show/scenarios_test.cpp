@@ -60,6 +60,7 @@ INSTANTIATE_TEST_SUITE_P(GrayStorm, RandomDrills, shards("gray-storm", 2));
 INSTANTIATE_TEST_SUITE_P(Overload, RandomDrills, shards("overload", 1));
 INSTANTIATE_TEST_SUITE_P(Cascades, RandomDrills, shards("cascades", 1));
 INSTANTIATE_TEST_SUITE_P(Followers, RandomDrills, shards("followers", 2));
+INSTANTIATE_TEST_SUITE_P(Lines, RandomDrills, shards("lines", 2));
 INSTANTIATE_TEST_SUITE_P(Leases, RandomDrills, shards("leases", 3));
 INSTANTIATE_TEST_SUITE_P(SickMachines, RandomDrills, shards("sick-machines", 3));
 INSTANTIATE_TEST_SUITE_P(SickStorm, RandomDrills, shards("sick-storm", 2));

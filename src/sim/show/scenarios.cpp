@@ -16,7 +16,7 @@ namespace {
 constexpr double kRejoinS = 3;
 constexpr double kColdStartS = 4;
 /// The limit of a policer that has gone holds back no frame after this.
-constexpr double kPolicerForgottenS = 10;
+constexpr double kPolicerForgottenS = 3;
 
 std::string list(const std::vector<std::string>& names) {
   return fmt::format(R"(["{}"])", fmt::join(names, R"(", ")"));
@@ -231,7 +231,7 @@ class FaultWriter {
   }
 
   /// Lines are ordered for the show as it is, and not for a burst of cold takes.
-  void lines() {
+  void lines(std::uint64_t seed) {
     const double at = between(0.2, 1.5);
     const std::string venue = dice_.pick(show_.venues);
     const auto kind = dice_.below(10);
@@ -254,12 +254,13 @@ class FaultWriter {
       event(at, lasts, single_fault());
     }
     end_s_ += 2;
-    events_ += draw_stated_lines(dice_, text());
+    events_ += draw_stated_lines(dice_, text(seed));
   }
 
-  std::string text() const {
-    return fmt::format("duration_s = {:.3f}\n{}[expect]\nmin_acked_share = 0.9\nmax_cut_ms = {}\n{}", end_s_,
-                       show_.text, max_cut_ms_, events_);
+  std::string text(std::uint64_t seed) const {
+    return fmt::format(
+        "seed = {}\nduration_s = {:.3f}\n{}[expect]\nmin_acked_share = 0.9\nmax_cut_ms = {}\n{}", seed,
+        end_s_, show_.text, max_cut_ms_, events_);
   }
 
  private:
@@ -532,7 +533,7 @@ std::string draw_drill(Scenario scenario, std::uint64_t seed) {
       playwright.storm(0, 0.6);
       break;
     case Scenario::kLines:
-      playwright.lines();
+      playwright.lines(seed);
       break;
     case Scenario::kSlices:
     case Scenario::kCascades:
@@ -540,7 +541,7 @@ std::string draw_drill(Scenario scenario, std::uint64_t seed) {
       seed % 2 == 0 ? playwright.single() : playwright.storm(0, 0.3);
       break;
   }
-  return fmt::format("seed = {}\n{}", seed, playwright.text());
+  return playwright.text(seed);
 }
 
 }  // namespace framelock::sim
