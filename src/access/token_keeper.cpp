@@ -36,6 +36,7 @@ TokenKeeper::TokenKeeper(Node& node, TokenSync& sync)
     if (const std::string cause = saver_.trouble(); !cause.empty())
       status.alarm("tokens_unsaved", config_.name, cause);
   });
+  watch_copies();
   save_if_changed();
   sync_.on_round = [this] { save_if_changed(); };
   reader_.every(kCheckPeriod, [this] {
@@ -67,12 +68,26 @@ std::optional<KnownTokens> TokenKeeper::read_if_changed() try {
 
 void TokenKeeper::save_if_changed() {
   const auto table = sync_.table().get();
-  if (std::exchange(saved_, table) != table)
-    saver_.save("The tokens", [this, table] { write_token_copy(config_, mark_, *table); });
+  if (std::exchange(saved_, table) != table) save_table();
   const auto everywhere = sync_.withdrawn_everywhere().get();
   if (std::exchange(noted_, everywhere) != everywhere)
     saver_.save("The withdrawals that have spread",
                 [this, everywhere] { note_withdrawn_everywhere(config_, *everywhere); });
+}
+
+void TokenKeeper::save_table() {
+  saver_.save("The tokens", [this] {
+    write_token_copy(config_, mark_, *sync_.table().get());
+    watch_copies();
+  });
+}
+
+void TokenKeeper::watch_copies() {
+  std::error_code no_store;
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(config_.store, no_store)) {
+    if (file.filename().string().starts_with("tokens-") && file.extension() == ".json")
+      saver_.watch(file, [this] { save_table(); });
+  }
 }
 
 }  // namespace framelock

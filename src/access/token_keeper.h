@@ -17,6 +17,8 @@ class TokenKeeper {
  private:
   std::optional<KnownTokens> read_if_changed();
   void save_if_changed();
+  void save_table();
+  void watch_copies();
 
   Node& node_;
   TokenSync& sync_;

@@ -8,6 +8,16 @@ namespace {
 
 constexpr Duration kReviewEvery = 1s;
 
+std::set<CommandId> commands_with_cuts(const ScheduleState& state) {
+  std::set<CommandId> commands;
+  for (const auto& [id, output] : state.outputs) {
+    for (const auto& [frame, cut] : output.cuts) commands.insert(cut.id);
+  }
+  for (const NumberedRow& row : state.log.recent) commands.insert(row.id);
+  commands.erase(CommandId{});
+  return commands;
+}
+
 }  // namespace
 
 AsRunLog::AsRunLog(Node& node, Records& records, AsRunDisk& disk)
@@ -59,6 +69,11 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
       note_stopped(production, ledger);
     return;
   }
+  if (has_room(now)) {
+    followed.owed.reset();
+  } else if (!followed.owed) {
+    followed.owed = commands_with_cuts(state);
+  }
   if (node_.timebase().locked) doubts_.note_ticks(production, ledger, node_.timebase().show(now));
   const VolumeHead before = followed.follower.head();
   const LogFollower::News news = followed.follower.follow(state, confirmed);
@@ -73,7 +88,7 @@ void AsRunLog::follow(MonoTime now, const Production& production, const schedule
   for (const NumberedRow& numbered : news.rows) {
     AsRun row = wording_.word(production, numbered);
     doubts_.mark(production.id, state.log, numbered, row);
-    if (!has(row)) waiting_.add(std::move(row));
+    if (!has(row)) waiting_.add(std::move(row), !followed.owed || followed.owed->contains(numbered.id));
   }
   waiting_.park();
 }

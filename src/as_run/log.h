@@ -47,6 +47,8 @@ class AsRunLog {
     bool is_joined = false;
     bool follows_another_log = false;
     schedule::Point stopped_at;  ///< Of the last ledger that it has seen outside a generation.
+    /// While there is no room: the commands that had cuts to come when the room ran out.
+    std::optional<std::set<CommandId>> owed;
   };
 
   /// On disk, or on their way there.

@@ -119,7 +119,7 @@ void AsRunLog::log_leftovers() {
   if (leftovers_.empty() || !time_ || !peers_.have_all_been_asked()) return;
   const std::vector<AsRun> due = leftovers_.take_due(volumes_.all(), *time_);
   for (const AsRun& row : due) {
-    if (!has(row)) waiting_.add(row);
+    if (!has(row)) waiting_.add(row, true);
     volumes_.learn({{.id = row.volume, .rows = row.number, .last_row = row.time},
                     row.production.name,
                     row.production.routers,

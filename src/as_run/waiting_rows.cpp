@@ -144,9 +144,9 @@ WaitingRows::WaitingRows(Node& node, Records& records, AsRunDisk& disk)
   }
 }
 
-void WaitingRows::add(AsRun row) {
+void WaitingRows::add(AsRun row, bool is_owed) {
   // A record that did not fit would fail the schedules' saves with it.
-  if (rows_.rows().size() >= kMaxRows || bytes_ >= kMaxBytes) {
+  if (!is_owed && (rows_.rows().size() >= kMaxRows || bytes_ >= kMaxBytes)) {
     has_dropped_ = true;
     return;
   }

@@ -17,8 +17,9 @@ class WaitingRows {
   /// Begins with those that the last process left waiting.
   WaitingRows(Node& node, Records& records, AsRunDisk& disk);
 
-  /// If too many are waiting it is dropped, and its number shows that.
-  void add(AsRun row);
+  /// If too many are waiting it is dropped, and its number shows that. One that `is_owed` never is: its
+  /// command may have been acknowledged.
+  void add(AsRun row, bool is_owed = false);
   /// Puts the new rows in their records.
   void park();
   void poll(MonoTime now);

@@ -1,5 +1,5 @@
 // The commands that make a machine a node of a show, or of another one: join and reset.
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 
 #include <fstream>
 
@@ -14,6 +14,7 @@
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "time/calendar.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -78,7 +79,10 @@ struct ResetOptions {
 /// that a store that is half reset is still seen to be another show's. Its copies of the tokens stay, for
 /// their withdrawals.
 fs::path set_aside(const fs::path& store) {
-  fs::path aside = store / fmt::format("old-{:%Y%m%dT%H%M%S}", fmt::gmtime(std::time(nullptr)));
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  std::string when = date_text(now) + 'T' + time_of_day_text(now);
+  std::erase_if(when, [](char letter) { return letter == '-' || letter == ':'; });
+  fs::path aside = store / ("old-" + when);
   std::multimap<bool, fs::path> files;
   for (const fs::path& file : fs::directory_iterator(store)) {
     const std::string name = file.filename();

@@ -1,4 +1,3 @@
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <thread>
@@ -10,6 +9,7 @@
 #include "setup/home.h"
 #include "setup/last_version.h"
 #include "show/show_file.h"
+#include "time/calendar.h"
 
 namespace framelock {
 namespace {
@@ -100,9 +100,9 @@ void list(const TokenOptions& options) {
     }
     if (grant.may_be_undated) rights.emplace_back("undated");
     if (grant.expires) {
-      rights.push_back(fmt::format("{} {:%F %R} UTC",
+      rights.push_back(fmt::format("{} {:.16} UTC",
                                    grant.has_expired(std::time(nullptr)) ? "expired" : "until",
-                                   fmt::gmtime(*grant.expires)));
+                                   date_and_time_text(std::chrono::sys_seconds(*grant.expires * 1s))));
     }
     fmt::print("{:<24} {}\n", name, fmt::join(rights, "; "));
   }

@@ -104,7 +104,7 @@ Holdings AsRunDay::holdings() const {
 void AsRunDay::add(std::span<const AsRun> rows) {
   database_.begin();
   put(rows);
-  database_.execute("COMMIT");
+  database_.commit();
 }
 
 void AsRunDay::put(std::span<const AsRun> rows) {
@@ -149,7 +149,7 @@ void AsRunDay::remove(VolumeId volume, AsRunPlace first, AsRunPlace last) {
     hour->second = count(hour->first);
     save_holdings(hour->first);
   }
-  database_.execute("COMMIT");
+  database_.commit();
 }
 
 void AsRunDay::for_each(const AsRunQuery& query, const std::string& conditions,

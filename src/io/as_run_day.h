@@ -15,6 +15,7 @@ class AsRunDay {
   AsRunDay(const std::filesystem::path& path, ShowTime start);
 
   Holdings holdings() const;
+  bool is_lost() { return database_.is_lost(); }
   /// All of them reach the disk, or none.
   void add(std::span<const AsRun> rows);
   /// Adds what matches to the page, until that is full. Returns how many rows it may have had to look at.

@@ -1,7 +1,8 @@
 #include "io/as_run_folder.h"
 
 #include <fcntl.h>
-#include <fmt/chrono.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/range/adaptor/reversed.hpp>
 
@@ -9,6 +10,7 @@
 #include "io/descriptor.h"
 #include "show/private_file.h"
 #include "show/show.h"
+#include "time/calendar.h"
 
 namespace framelock {
 namespace {
@@ -31,11 +33,17 @@ bool is_unreadable(const fs::path& file) {
 }
 
 std::optional<ShowTime> day_in(const fs::path& file) {
-  std::tm date{};
-  const std::string name = file.filename();
-  const char* rest = strptime(name.c_str(), "%F.db", &date);
-  if (rest == nullptr || *rest != '\0' || date.tm_year < 70 || date.tm_year > 320) return std::nullopt;
-  return ShowTime(std::chrono::seconds(timegm(&date)));
+  const auto day = file.extension() == ".db" ? read_date(file.stem().string()) : std::nullopt;
+  return day ? std::optional(ShowTime(day->time_since_epoch())) : std::nullopt;
+}
+
+/// Whether the file has rows of that day. One of an older format is migrated only if it has.
+bool has_rows_of(const fs::path& file, ShowTime day) try {
+  return std::ranges::any_of(AsRunDay(file, day).holdings().volumes, [&](const auto& volume) {
+    return !volume.second.rows.empty() && day_of(volume.second.rows.front().first_time) == day;
+  });
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 }  // namespace
@@ -48,7 +56,7 @@ AsRunFolder::AsRunFolder(fs::path path) : path_(std::move(path)) {
 }
 
 fs::path AsRunFolder::file_of(ShowTime day) const {
-  return path_ / fmt::format("{:%F}.db", fmt::gmtime(day.time_since_epoch() / 1s));
+  return path_ / (date_text(std::chrono::sys_seconds(day.time_since_epoch() / 1s * 1s)) + ".db");
 }
 
 void AsRunFolder::note(ShowTime day, Holdings held) {
@@ -62,19 +70,72 @@ void AsRunFolder::note(ShowTime day, Holdings held) {
 
 void AsRunFolder::drop(ShowTime day) {
   open_.erase(day);
+  closed_.erase(day);
   days_.erase(day);
   ++losses_;
   ++changes_;
 }
 
+/// A file that is lost is still seen to be, once it is closed.
+void AsRunFolder::close(ShowTime day) {
+  const auto open = open_.find(day);
+  if (open == open_.end()) return;
+  const bool was_lost = open->second.is_lost();
+  open_.erase(open);
+  KeptFile& closed = closed_.insert_or_assign(day, KeptFile(file_of(day))).first->second;
+  if (was_lost) closed.give_up();
+}
+
+bool AsRunFolder::is_lost(ShowTime day) {
+  if (AsRunDay* open = lookup(open_, day)) return open->is_lost();
+  KeptFile* closed = lookup(closed_, day);
+  return closed != nullptr && closed->is_lost();
+}
+
+void AsRunFolder::look_for_losses() {
+  std::vector<ShowTime> lost;
+  for (const auto& [day, held] : days_) {
+    if (is_lost(day)) lost.push_back(day);
+  }
+  for (const ShowTime day : lost) {
+    if (fs::exists(file_of(day))) continue;
+    spdlog::error("{}, so the router takes that day again from the others", LostFile(file_of(day)).what());
+    drop(day);
+  }
+  for (const ShowTime day : lost) {
+    if (days_.contains(day)) use(day, [](AsRunDay& /*file*/) {});
+  }
+}
+
+/// Up to release 6.0.0, a time zone that counts leap seconds gave each file the name of the day before.
+void AsRunFolder::mend_names() {
+  if (are_names_mended_) return;
+  for (const auto days = days_; const auto& [named, held] : boost::adaptors::reverse(days)) {
+    const ShowTime day = named + kDay;
+    if (held || !fs::exists(file_of(named)) || has_rows_of(file_of(named), named) ||
+        !has_rows_of(file_of(named), day))
+      continue;
+    if (fs::exists(mark_of(named))) fs::rename(mark_of(named), mark_of(day));
+    // If the day has another file, `scrub` takes these rows back into that.
+    fs::rename(file_of(named), file_of(day).string() + (fs::exists(file_of(day)) ? ".unreadable" : ""));
+    sync_folder(path_);
+    days_.erase(named);
+    days_[day];
+  }
+  are_names_mended_ = true;
+}
+
 void AsRunFolder::use(ShowTime day, const std::function<void(AsRunDay&)>& work) {
   const fs::path file = file_of(day);
   days_[day];
-  if (!open_.contains(day))
-    std::erase_if(open_, [&](const auto& other) { return other.first != days_.rbegin()->first; });
+  const bool was_lost = is_lost(day);
+  if (was_lost) close(day);
+  for (auto other = open_.begin(); !open_.contains(day) && other != open_.end();) {
+    if (const ShowTime its = other++->first; its != days_.rbegin()->first) close(its);
+  }
   try {
     const auto [opened, is_fresh] = open_.try_emplace(day, file, day);
-    // The file may have been deleted or replaced since it was last open.
+    if (was_lost) opened->second.verify_whole();
     if (is_fresh) note(day, opened->second.holdings());
     work(opened->second);
     unreadable_since_.erase(day);
@@ -84,7 +145,8 @@ void AsRunFolder::use(ShowTime day, const std::function<void(AsRunDay&)>& work) 
     fs::rename(file, file.string() + ".corrupt");
     throw std::runtime_error(fmt::format("{} was corrupt: {}", file.string(), error.what()));
   } catch (const std::runtime_error& error) {
-    open_.erase(day);
+    close(day);
+    if (was_lost) closed_.at(day).give_up();
     note_failure(day);
     throw std::runtime_error(fmt::format("{}: {}", file.string(), error.what()));
   }
@@ -133,6 +195,7 @@ void AsRunFolder::consult(ShowTime day, const std::function<void(AsRunDay&)>& wo
 }
 
 void AsRunFolder::survey() {
+  mend_names();
   for (const auto& [day, held] : days_) {
     if (!held) use(day, [](AsRunDay& /*file*/) {});
   }
@@ -235,6 +298,7 @@ Holdings AsRunFolder::expire_a_day(ShowTime before, Inherited inherited, const s
 }
 
 void AsRunFolder::scrub() {
+  mend_names();
   std::error_code none_yet;
   for (const fs::path& file : fs::directory_iterator(path_, none_yet)) {
     try {

@@ -15,6 +15,8 @@ class AsRunFolder {
   const std::filesystem::path& path() const { return path_; }
   /// Opens each day that it has not opened yet, and so learns what it has.
   void survey();
+  /// Finds the days whose files are lost (io/kept_file.h), and learns what is left of them.
+  void look_for_losses();
   /// Of the days that it has opened.
   DiskHoldings holdings() const;
   /// It changes whenever they may have.
@@ -38,6 +40,9 @@ class AsRunFolder {
   std::filesystem::path mark_of(ShowTime day) const { return file_of(day).replace_extension("inherited"); }
   void note(ShowTime day, Holdings held);
   void drop(ShowTime day);
+  void close(ShowTime day);
+  bool is_lost(ShowTime day);
+  void mend_names();
   void note_failure(ShowTime day);
   void take_back(const std::filesystem::path& file);
   void use(ShowTime day, const std::function<void(AsRunDay&)>& work);
@@ -49,6 +54,8 @@ class AsRunFolder {
   std::map<ShowTime, std::optional<Holdings>> days_;  ///< Empty until it has been opened.
   /// The newest day stays open, since closing a file that has been written costs syncs. So does one other.
   std::map<ShowTime, AsRunDay> open_;
+  std::map<ShowTime, KeptFile> closed_;
+  bool are_names_mended_ = false;
   std::map<ShowTime, std::chrono::steady_clock::time_point> unreadable_since_;  ///< By day.
   ShowTime scrubbed_ = kEndOfTime;
   std::uint64_t losses_ = 0;

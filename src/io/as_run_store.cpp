@@ -22,6 +22,7 @@ AsRunStore::AsRunStore(const fs::path& folder, const Platform& platform, std::ui
   look_at_folder();
   thread_.post([this] { add_waiting(); });
   thread_.every(kRetryWait, [this] { add_waiting(); });
+  thread_.every(kLookAtFilesEvery, [this] { attempt([&] { folder_.look_for_losses(); }); });
   thread_.every(kScrubEvery, [this] { attempt([&] { folder_.scrub(); }); });
   thread_.start();
 }

@@ -1,9 +1,12 @@
 #include "io/certificate.h"
 
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/asio/ssl/context.hpp>
+
+#include "time/calendar.h"
 
 namespace framelock::http {
 namespace {
@@ -15,7 +18,9 @@ constexpr std::chrono::seconds kLongestNotice = std::chrono::days(14);
 std::time_t time_of(const ASN1_TIME* time) {
   std::tm parts{};
   ASN1_TIME_to_tm(time, &parts);
-  return timegm(&parts);
+  const std::chrono::sys_days day =
+      std::chrono::year(1900 + parts.tm_year) / (parts.tm_mon + 1) / parts.tm_mday;
+  return (day.time_since_epoch() + parts.tm_hour * 1h + parts.tm_min * 1min + parts.tm_sec * 1s) / 1s;
 }
 
 }  // namespace
@@ -76,11 +81,13 @@ void Certificate::report(std::time_t now, const std::string& node, Status& statu
   if (due != lives.end()) {
     const bool is_early = now < due->begins;
     const char* const state = is_early ? "is not valid until" : now < due->ends ? "expires at" : "expired at";
-    status.alarm("certificate_expiry", node,
-                 fmt::format("{} {} {} {:%F %T} UTC. Operators cannot connect without a valid one.{}",
-                             due == lives.begin() ? "The certificate" : "An issuer's certificate in",
-                             chain_.string(), state, fmt::gmtime(is_early ? due->begins : due->ends),
-                             refusal->empty() ? "" : " The new files are refused: " + *refusal));
+    status.alarm(
+        "certificate_expiry", node,
+        fmt::format("{} {} {} {} UTC. Operators cannot connect without a valid one.{}",
+                    due == lives.begin() ? "The certificate" : "An issuer's certificate in", chain_.string(),
+                    state,
+                    date_and_time_text(std::chrono::sys_seconds((is_early ? due->begins : due->ends) * 1s)),
+                    refusal->empty() ? "" : " The new files are refused: " + *refusal));
   } else if (!refusal->empty()) {
     status.alarm("certificate_refused", node,
                  "The old certificate stays in use, but the desk could not start again: " + *refusal);

@@ -1,14 +1,10 @@
 #include "io/copy_marker.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
-
+#include "io/kept_file.h"
 #include "show/private_file.h"
 #include "time/time.h"
 #include "wire/codec.h"
@@ -27,21 +23,11 @@ struct Marker {
   bool operator==(const Marker&) const = default;
 };
 
-/// Others, such as FAT and FUSE, may number their files afresh each time that they are mounted.
-bool do_inodes_last(const std::filesystem::path& file) {
-  constexpr std::uint32_t kZfs = 0x2fc12fc1;
-  constexpr std::array<std::uint32_t, 6> kLasting{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
-                                                  F2FS_SUPER_MAGIC, TMPFS_MAGIC,     kZfs};
-  struct statfs system {};
-  return ::statfs(file.c_str(), &system) == 0 &&
-         std::ranges::count(kLasting, static_cast<std::uint32_t>(system.f_type)) > 0;
-}
-
 std::optional<Marker> look_at(const std::filesystem::path& file) {
   struct statx found {};
   if (::statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0) return std::nullopt;
   Marker marker{.name = file.filename()};
-  if (do_inodes_last(file)) marker.inode = found.stx_ino;
+  if (is_on_local_disk(file)) marker.inode = found.stx_ino;
   if ((found.stx_mask & STATX_BTIME) != 0)
     marker.born = std::chrono::seconds(found.stx_btime.tv_sec) + Duration(found.stx_btime.tv_nsec);
   return marker;

@@ -44,6 +44,10 @@ FactFile::Outcome FactFile::save(const Facts& changed, const std::vector<FactId>
     forgotten_.insert(forgotten_.end(), forgotten.begin(), forgotten.end());
   Outcome outcome;
   try {
+    if (database_ && database_->is_lost()) {
+      database_.reset();
+      return {.is_new = true};
+    }
     if (!database_) outcome.found = open();
     if (!changed.empty() || !forgotten_.empty()) write(changed);
   } catch (const CorruptStore& error) {
@@ -83,7 +87,7 @@ void FactFile::write(const Facts& changed) {
   for (const FactId& id : forgotten_)
     database_->kept("DELETE FROM facts WHERE id = ?").with(Bytes(pack(id))).step();
   for (const FactPtr& fact : changed) put(*database_, *fact);
-  database_->execute("COMMIT");
+  database_->commit();
   forgotten_.clear();
 }
 

@@ -12,7 +12,7 @@ class FactFile {
   struct Outcome {
     std::string failure;
     std::vector<Fact> found;  ///< What the file held, if this save has opened it.
-    bool is_new = false;      ///< The file was damaged, and all must be saved again.
+    bool is_new = false;      ///< The file was damaged or lost, and all must be saved again.
   };
 
   explicit FactFile(const std::filesystem::path& store) : path_(store / "incidents.db") {}

@@ -50,7 +50,9 @@ Historian::Historian(Node& node, bool follows_crash, const std::filesystem::path
       witness_(self_.id, run_, follows_crash),
       facts_(self_.role == Role::kRouter || self_.role == Role::kDesk ? kMostBytesOfAll : kMostBytesOfOne),
       sync_(self_.id, run_, facts_),
+      leaps_(self_.id, node.records()),
       folder_(folder_of(*show_, self_, notes)) {
+  use_leaps(leaps_.leaps());
   if (self_.role == Role::kRouter) pulse_.emplace(self_.store);
   if (pulse_) last_pulse_ = pulse_->read();
   if (last_pulse_ == kNoPulse) last_pulse_.reset();
@@ -77,6 +79,9 @@ void Historian::report(Status& status) const {
   std::ranges::copy(*worst_losses, std::back_inserter(status.metrics));
   if (const auto cause = save_failure_.get(); !cause->empty())
     status.alarm("incidents_unsaved", self_.name, "This node cannot save incidents: " + *cause + '.');
+  if (const auto cause = leap_trouble_.get();
+      !cause->empty() && std::ranges::count(status.alarms, "host_clock", &Alarm::kind) == 0)
+    status.alarm("host_clock", self_.name, *cause);
   if (looks_at_pulse_ >= kLooksForAHungDisk &&
       std::ranges::count(status.alarms, "store_failing", &Alarm::kind) == 0) {
     // The subject is the store's own, so that it is one alarm whichever of the two raises it.
@@ -106,6 +111,7 @@ void Historian::follow(const Look& look) {
   worst_losses_.publish(history_.worst_losses());
   for (Fact& fact : witness_.follow(look.now, look.time, *show_, look.status)) facts_.add(std::move(fact));
   if (pulse_) note_pulse(look);
+  if (look.time.locked) follow_leaps(look);
   if (look.time.locked) facts_.expire(look.time.show(look.now));
   for (const auto& [reader, page] : sync_.poll()) send(reader, Topic::kFacts, encode(page));
   if (self_.role == Role::kDesk)
@@ -132,6 +138,22 @@ void Historian::note_pulse(const Look& look) {
       looks_at_pulse_ = 0;
     });
   });
+}
+
+void Historian::follow_leaps(const Look& look) {
+  for (const Id timekeeper : leaps_.follow(*show_, look.time.show(look.now), read_host_utc()))
+    send(timekeeper, Topic::kLeaps, encode(LeapMessage()));
+  use_leaps(leaps_.leaps());
+  leap_trouble_.publish(leaps_.trouble());
+}
+
+void Historian::on_leaps(Id from, const LeapMessage& message) {
+  if (message) {
+    leaps_.hear(from, *message);
+    use_leaps(leaps_.leaps());
+  } else if (const LeapMessage report = leaps_.report()) {
+    send(from, Topic::kLeaps, encode(report));
+  }
 }
 
 void Historian::log_incidents(ShowTime now) {
@@ -188,6 +210,8 @@ void Historian::on_message(MonoTime now, const Message& message) {
     auto body = decode<FactMessage>(message.body);
     if (const auto reply = body ? sync_.on_message(now, message.from, *std::move(body)) : std::nullopt)
       send(message.from, Topic::kFacts, encode(*reply));
+  } else if (message.topic == Topic::kLeaps) {
+    if (const auto body = decode<LeapMessage>(message.body)) on_leaps(message.from, *body);
   } else if (message.topic == Topic::kHistoryRequest) {
     if (const auto peer = decode<std::string>(message.body))
       send(message.from, Topic::kHistory, encode(history_.of(now, *peer)));

@@ -9,6 +9,7 @@
 #include "io/fact_file.h"
 #include "io/pulse_file.h"
 #include "io/service_thread.h"
+#include "node/leap_sync.h"
 #include "node/node.h"
 
 namespace framelock {
@@ -21,8 +22,9 @@ struct KnownFacts {
 
 /// A node's memory of what has gone wrong. Once a second it takes the node's status, logs alarms, reports
 /// them as facts, and adds to the history of paths. It saves its own facts, and a router those of
-/// others too. A keeper logs incidents. It has threads of its own, so the control thread only passes
-/// messages. Construct it before the node's threads start, and destroy it after they stop.
+/// others too. It also keeps the show's leap seconds, by which all of that is dated. A keeper logs incidents.
+/// It has threads of its own, so the control thread only passes messages. Construct it before the node's
+/// threads start, and destroy it after they stop.
 class Historian {
  public:
   using HistoryDone = std::function<void(const std::shared_ptr<const LinkHistory>&)>;
@@ -56,6 +58,8 @@ class Historian {
   void ask_node();
   void follow(const Look& look);
   void note_pulse(const Look& look);
+  void follow_leaps(const Look& look);
+  void on_leaps(Id from, const LeapMessage& message);
   void report(Status& status) const;
   void log_incidents(ShowTime now);
   void save_facts();
@@ -80,6 +84,9 @@ class Historian {
   PathHistory history_;
   Latest<std::vector<Metric>> worst_losses_;
   std::map<std::pair<Id, std::string>, Fetch> fetches_;
+
+  LeapSync leaps_;
+  Latest<std::string> leap_trouble_;
 
   std::optional<PulseFile> pulse_;      ///< Of a router.
   std::optional<ShowTime> last_pulse_;  ///< Before a crash, until that is reported.

@@ -26,10 +26,45 @@ void PatientSaver::save(const std::string& what, Save save) {
   Waiting& waiting = waiting_[what];
   waiting.save = std::make_shared<const Save>(std::move(save));
   waiting.is_tried = false;
-  // If no thread can be started, the save waits for the next, and `trouble` tells of it.
-  if (!thread_.joinable())
-    run_or_fail_alone([this] { thread_ = std::jthread(std::bind_front(&PatientSaver::run, this)); });
+  start();
   changed_.notify_all();
+}
+
+void PatientSaver::watch(const std::filesystem::path& file, std::function<void()> on_loss) {
+  auto watched = on_loss ? std::make_shared<Watched>(Watched{KeptFile(file), std::move(on_loss)}) : nullptr;
+  const std::scoped_lock lock(mutex_);
+  watched_.erase(file);
+  if (watched) watched_[file] = std::move(watched);
+  start();
+}
+
+/// If no thread can be started, a save waits for the next, and `trouble` tells of it.
+void PatientSaver::start() {
+  if (has_thread_) return;
+  run_or_fail_alone([this] { thread_ = std::jthread(std::bind_front(&PatientSaver::run, this)); });
+  has_thread_ = thread_.joinable();
+}
+
+void PatientSaver::finish() {
+  thread_.request_stop();
+  if (thread_.joinable()) thread_.join();
+  const std::scoped_lock lock(mutex_);
+  has_thread_ = false;
+}
+
+void PatientSaver::look_for_losses(std::unique_lock<std::mutex>& lock) {
+  next_look_ = Clock::now() + kLookAtFilesEvery;
+  for (const auto all = watched_; const auto& [file, watched] : all) {
+    lock.unlock();
+    const bool is_lost = watched->file.is_lost();
+    lock.lock();
+    if (!is_lost || !watched_.contains(file) || watched_.at(file) != watched) continue;
+    watched_.erase(file);
+    lock.unlock();
+    spdlog::warn("{}", LostFile(file).what());
+    watched->on_loss();
+    lock.lock();
+  }
 }
 
 bool PatientSaver::wait(Duration patience) {
@@ -64,8 +99,9 @@ void PatientSaver::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   for (bool is_last_round = false; !is_last_round;) {
     const auto has_news = [this] { return !are_all_tried(); };
-    waiting_.empty() ? changed_.wait(lock, stop, has_news) : changed_.wait_for(lock, stop, kRetry, has_news);
+    changed_.wait_until(lock, stop, waiting_.empty() ? next_look_ : Clock::now() + kRetry, has_news);
     is_last_round = stop.stop_requested();
+    if (Clock::now() >= next_look_) look_for_losses(lock);
     for (auto entry = waiting_.begin(); entry != waiting_.end();) {
       Waiting& waiting = entry->second;
       const auto save = waiting.save;

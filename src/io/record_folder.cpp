@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "show/private_file.h"
+#include "show/version.h"
 #include "wire/codec.h"
 #include "wire/id.h"
 
@@ -59,6 +60,21 @@ RecordFolder::RecordFolder(fs::path folder) : folder_(std::move(folder)) {
     if (const auto sealed = file.extension() == kEnding ? read_sealed(file) : std::nullopt)
       records_.put(sealed->name, sealed->value);
   }
+  for (const std::string& name : records_.names("")) watch(name);
+}
+
+void RecordFolder::watch(const std::string& name) {
+  saver_.watch(file_of(folder_, name), [this, name] { save_again(name); });
+}
+
+void RecordFolder::save_again(const std::string& name) {
+  // `framelock join` may give a later one to a node that is running.
+  if (name == kVersionRecord && read(folder_, name)) return watch(name);
+  {
+    const std::scoped_lock lock(mutex_);
+    waiting_.push_back({{name, records_.get(name)}});
+  }
+  saver_.save("A record", [this] { save_waiting(); });
 }
 
 std::optional<Buffer> RecordFolder::read(const fs::path& folder, std::string_view name) {
@@ -101,6 +117,7 @@ void RecordFolder::save_waiting() {
     const Waiting& first = waiting_.front();  // Adding to a deque moves nothing in it.
     lock.unlock();
     write(folder_, first.save);
+    first.save.value ? watch(first.save.name) : saver_.watch(file_of(folder_, first.save.name), {});
     lock.lock();
     if (first.done) first.done();
   }

@@ -11,6 +11,7 @@ namespace framelock {
 
 /// Records as a file each, for what seldom changes. Unlike a router's store it takes no room in advance, and
 /// a disk that is full, hung or read-only keeps no node from running. A damaged record counts as missing.
+/// A file that is lost (io/kept_file.h) is written again.
 class RecordFolder final : public Records {
  public:
   /// The folder is made by the first save.
@@ -40,6 +41,8 @@ class RecordFolder final : public Records {
   };
 
   void save_waiting();
+  void watch(const std::string& name);
+  void save_again(const std::string& name);
 
   std::filesystem::path folder_;
   mutable std::mutex mutex_;

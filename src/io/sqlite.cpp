@@ -36,17 +36,22 @@ struct Refusal {
 };
 thread_local Refusal last_refusal;
 
-/// SQLite's own, but for `xRead`.
+/// SQLite's own, but for those that read, write and close.
 struct WatchedMethods : sqlite3_io_methods {
-  decltype(xRead) read = nullptr;
+  const sqlite3_io_methods* system = nullptr;
+  mutable std::optional<KeptFile> kept;  ///< Of a database or its log.
 };
+
+const WatchedMethods& methods_of(sqlite3_file* file) {
+  return *static_cast<const WatchedMethods*>(file->pMethods);
+}
 
 bool is_refused(int result) { return result != SQLITE_OK && result != SQLITE_IOERR_SHORT_READ; }
 
 int watched_read(sqlite3_file* file, void* bytes, int count, sqlite3_int64 offset) {
   constexpr int kRetries = 10;
   constexpr std::chrono::milliseconds kPause{50};
-  const auto read = std::bind_front(static_cast<const WatchedMethods*>(file->pMethods)->read, file);
+  const auto read = std::bind_front(methods_of(file).system->xRead, file);
   const auto gives_another_part = [&] {
     char byte = 0;
     return !is_refused(read(&byte, 1, offset < 2L * kPageBytes ? 3L * kPageBytes : 0));
@@ -65,14 +70,43 @@ int watched_read(sqlite3_file* file, void* bytes, int count, sqlite3_int64 offse
   return result;
 }
 
+int watched_write(sqlite3_file* file, const void* bytes, int count, sqlite3_int64 offset) {
+  const WatchedMethods& methods = methods_of(file);
+  return methods.kept->write([&] { return methods.system->xWrite(file, bytes, count, offset); });
+}
+
+int watched_truncate(sqlite3_file* file, sqlite3_int64 bytes) {
+  const WatchedMethods& methods = methods_of(file);
+  return methods.kept->write([&] { return methods.system->xTruncate(file, bytes); }, bytes);
+}
+
+int watched_control(sqlite3_file* file, int operation, void* argument) {
+  const WatchedMethods& methods = methods_of(file);
+  const auto control = [&] { return methods.system->xFileControl(file, operation, argument); };
+  return operation == SQLITE_FCNTL_SIZE_HINT ? methods.kept->write(control) : control();
+}
+
+int watched_close(sqlite3_file* file) {
+  const WatchedMethods& methods = methods_of(file);
+  methods.kept.reset();
+  return methods.system->xClose(file);
+}
+
 /// A file's methods are kept in the room behind what SQLite's own layer keeps of it.
 int watched_open(sqlite3_vfs* /*layer*/, const char* name, sqlite3_file* file, int flags, int* flags_out) {
   sqlite3_vfs* system = sqlite3_vfs_find(nullptr);
   const int result = system->xOpen(system, name, file, flags, flags_out);
   if (result != SQLITE_OK) return result;
-  auto* methods = new (reinterpret_cast<char*>(file) + system->szOsFile)
-      WatchedMethods{*file->pMethods, file->pMethods->xRead};
+  auto* methods =
+      new (reinterpret_cast<char*>(file) + system->szOsFile) WatchedMethods{*file->pMethods, file->pMethods};
   methods->xRead = watched_read;
+  if (name != nullptr && (flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) != 0) {
+    methods->kept.emplace(name);
+    methods->xWrite = watched_write;
+    methods->xTruncate = watched_truncate;
+    methods->xFileControl = watched_control;
+    methods->xClose = watched_close;
+  }
   file->pMethods = methods;
   return result;
 }
@@ -222,7 +256,21 @@ void Database::check_integrity() {
     throw CorruptStore("its pages are damaged");
 }
 
+bool Database::is_lost() {
+  return std::ranges::any_of(
+      std::array{SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}, [&](int part) {
+        sqlite3_file* file = file_of(database_.get(), part);
+        return file != nullptr && methods_of(file).kept && methods_of(file).kept->is_lost();
+      });
+}
+
+void Database::commit() {
+  kept("COMMIT").with().step();
+  if (is_lost()) throw LostFile(sqlite3_db_filename(database_.get(), "main"));
+}
+
 void Database::begin() {
+  if (is_lost()) throw LostFile(sqlite3_db_filename(database_.get(), "main"));
   if (sqlite3_get_autocommit(database_.get()) == 0) execute("ROLLBACK");
   if (!has_journal_) {
     if (number("PRAGMA page_count") == 0) sync_folders_above(sqlite3_db_filename(database_.get(), "main"));

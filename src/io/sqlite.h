@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "io/kept_file.h"
 #include "wire/bytes.h"
 
 struct sqlite3;
@@ -73,6 +74,10 @@ class Database {
   void check_integrity();
   /// Undoes a transaction that failed, and begins the next.
   void begin();
+  /// Throws LostFile unless what it has saved is under the file's name.
+  void commit();
+  /// Whether the file or its log is lost, as a KeptFile is. It must then be opened again.
+  bool is_lost();
 
  private:
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;

@@ -52,7 +52,7 @@ SqliteStore::SqliteStore(const std::filesystem::path& directory, const Platform&
                     path_.string(), error.what()));
   } catch (const CorruptStore& error) {
     saved_records_ = {};
-    set_aside(error);
+    set_aside(error.what());
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}: {}", path_.string(), error.what()));
   }
@@ -78,7 +78,7 @@ void SqliteStore::look_for_marker() {
   rewrite_ = true;
 }
 
-void SqliteStore::set_aside(const CorruptStore& error) {
+void SqliteStore::set_aside(std::string_view cause) {
   file_.reset();
   std::error_code ignored;  // If the file stays, the next write finds it corrupt again.
   std::filesystem::remove(path_.string() + "-wal", ignored);
@@ -88,8 +88,22 @@ void SqliteStore::set_aside(const CorruptStore& error) {
   corruption_ = fmt::format(
       "The store was corrupt ({}), so the router began a new one. The old file is {}: delete it to clear "
       "this alarm.",
-      error.what(), corrupt_path_.string());
+      cause, corrupt_path_.string());
   spdlog::error("{}", corruption_);
+}
+
+/// The folder may have gone with the last file, and another router may be using the one that is there now.
+void SqliteStore::begin_new_file() {
+  lock_ = {};
+  lock_ = lock_directory(path_.parent_path());
+  if (std::filesystem::exists(path_) && !std::filesystem::is_empty(path_))
+    set_aside("another program has changed it");
+  rewrite_ = true;
+  file_.emplace(path_);
+}
+
+bool SqliteStore::has_lost_a_file() {
+  return (file_ && file_->is_lost()) || (marker_ && !has_marker(path_.parent_path(), *marker_));
 }
 
 schedule::Stored SqliteStore::load(Id production) {
@@ -139,11 +153,18 @@ void SqliteStore::enqueue(Waiting waiting) {
 
 void SqliteStore::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return !waiting_.empty(); }) && !stop.stop_requested()) {
-    save_waiting(lock);
+  const auto has_work = [&] { return !waiting_.empty() || !failure_.empty(); };
+  for (bool is_last_round = false; !is_last_round;) {
+    bool must_save = changed_.wait_for(lock, stop, kLookAtFilesEvery, has_work);
+    is_last_round = stop.stop_requested();
+    if (!must_save) {
+      lock.unlock();
+      must_save = has_lost_a_file();
+      lock.lock();
+    }
+    if (must_save) save_waiting(lock);
     if (!failure_.empty()) changed_.wait_for(lock, stop, kRetryWait, [] { return false; });
   }
-  if (!waiting_.empty()) save_waiting(lock);
 }
 
 void SqliteStore::save_waiting(std::unique_lock<std::mutex>& lock) {
@@ -181,8 +202,12 @@ void SqliteStore::save_waiting(std::unique_lock<std::mutex>& lock) {
 
 std::string SqliteStore::write(const std::deque<Waiting>& saves) try {
   platform_.before_sync();
-  if (!file_) file_.emplace(path_);
-  if (!marker_) marker_ = make_marker(path_.parent_path());
+  if (file_ && file_->is_lost()) {
+    spdlog::error("{}, so the router writes it again", LostFile(path_).what());
+    file_.reset();
+  }
+  if (!file_) begin_new_file();
+  if (!marker_ || has_lost_a_file()) marker_ = make_marker(path_.parent_path());
   const bool is_marker_new = marker_ && marker_ != saved_records_.get(kMarkerRecord);
   file_->begin();
   if (rewrite_) {
@@ -201,7 +226,7 @@ std::string SqliteStore::write(const std::deque<Waiting>& saves) try {
   }
   return {};
 } catch (const CorruptStore& error) {
-  set_aside(error);
+  set_aside(error.what());
   return error.what();
 } catch (const std::runtime_error& error) {
   return error.what();

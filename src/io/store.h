@@ -19,8 +19,8 @@ class SqliteStore final : public schedule::Store {
  public:
   /// Makes the directory if need be. Throws if it is locked, unreadable or of an unknown version. A corrupt
   /// file is set aside: at the start the schedules of `show` count as lost, and later they are written again
-  /// from memory. `show` also gives names to what an older format held. It keeps a BootNote in `boot_notes`,
-  /// unless that is empty.
+  /// from memory, as they are if the file is lost (io/kept_file.h). `show` also gives names to what an older
+  /// format held. It keeps a BootNote in `boot_notes`, unless that is empty.
   SqliteStore(const std::filesystem::path& directory, const Platform& platform, const Show& show,
               const std::filesystem::path& boot_notes = {});
 
@@ -43,7 +43,9 @@ class SqliteStore final : public schedule::Store {
 
   void look_for_marker();
   void enqueue(Waiting waiting);
-  void set_aside(const CorruptStore& error);
+  void set_aside(std::string_view cause);
+  void begin_new_file();
+  bool has_lost_a_file();
   void run(const std::stop_token& stop);
   void save_waiting(std::unique_lock<std::mutex>& lock);
   /// Returns why it failed, or nothing.

@@ -144,7 +144,7 @@ void StoreFile::put(Id production, std::int64_t position, Bytes bytes) {
 
 void StoreFile::commit() {
   if (!std::exchange(is_log_laid_out_, true)) database_.lay_out_log(kStoreLogBytes);
-  database_.kept("COMMIT").with().step();
+  database_.commit();
   has_committed_ = true;
   version_ = kStoreVersion;
   // So on a full disk, a save fails only if the file itself has no room for it.

@@ -29,6 +29,7 @@ class StoreFile {
 
   /// Nothing has ever been saved in it.
   bool is_new() const { return version_ == 0; }
+  bool is_lost() { return database_.is_lost(); }
   /// Checks every record.
   std::map<Id, schedule::Stored> read();
   RecordTable read_named();

@@ -34,6 +34,7 @@ enum class Topic : std::uint8_t {
   kFacts,            ///< Any node to a router that keeps facts or to a desk, and back.
   kHistoryRequest,   ///< Desk to any node.
   kHistory,          ///< Any node to desk.
+  kLeaps,            ///< Any node to a timekeeper, and back.
   kSoundRequest,     ///< Desk to receiver.
   kSound,            ///< Receiver to desk.
   kPages,            ///< Desk to router, and back.

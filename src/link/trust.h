@@ -18,6 +18,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kStatus:
     case Topic::kFacts:
     case Topic::kHistory:
+    case Topic::kLeaps:
     case Topic::kVersionRequest:
     case Topic::kPartRequest:
     case Topic::kPart:

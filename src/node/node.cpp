@@ -58,7 +58,7 @@ struct Node::Parts final : Mesh::Owner {
       if (const auto request = decode<ReachRequest>(message.body))
         node.send(now, message.from, Topic::kReach, reach(now, *request));
     } else if (historian && (message.topic == Topic::kFacts || message.topic == Topic::kHistoryRequest ||
-                             message.topic == Topic::kHistory)) {
+                             message.topic == Topic::kHistory || message.topic == Topic::kLeaps)) {
       historian(now, message);
     } else if (message.topic == Topic::kVersionRequest || message.topic == Topic::kVersion) {
       bad_messages += versions.on_message(now, message) ? 0 : 1;

@@ -4,6 +4,7 @@
 #include "hand_off/tr07.h"
 #include "rtp/media_clock.h"
 #include "time/timecode.h"
+#include "time/utc.h"
 
 namespace framelock::recorder {
 namespace {
@@ -59,7 +60,7 @@ class Tr07Container final : public Container {
       : muxer_(streams), period_(hand_off::period_of(streams.rate)) {
     constexpr Ticks kWrap = hand_off::kTicksPerVideoTick << 33;
     hand_off::Tr07Muxer::check(streams);
-    const Duration time_of_day = (streams.rate.capture(first).time_since_epoch() - tai_ahead_of_utc()) % 24h;
+    const Duration time_of_day = utc_of(streams.rate.capture(first)).time_since_epoch() % 24h;
     // The muxer has each frame shown two periods after its time.
     next_ = kWrap + rtp::ticks_of(time_of_day, hand_off::kTicksPerSecond) - 2 * period_;
   }

@@ -8,6 +8,7 @@
 #include "hand_off/coding.h"
 #include "show/private_file.h"
 #include "time/timecode.h"
+#include "time/utc.h"
 
 namespace framelock::recorder {
 
@@ -35,9 +36,12 @@ void Folder::sync() try {
   throw;
 }
 
-/// Every recorder with that length begins its files on the same frames, at round times of UTC.
-std::int64_t Folder::turn_of(FrameNumber number) const {
-  return (streams_.rate.capture(number).time_since_epoch() - tai_ahead_of_utc()) / settings_.file_length;
+/// Every recorder with that length begins its files on the same frames, at round times of UTC. Drop frame
+/// starts its count afresh each day, and a file's timecode cannot, so a file also begins on that very frame.
+std::pair<std::chrono::sys_days, std::int64_t> Folder::turn_of(FrameNumber number) const {
+  const std::chrono::sys_days day = day_of_count(streams_.rate, number);
+  const UtcTime time = std::min<UtcTime>(utc_of(streams_.rate.capture(number)), day + 24h - 1ns);
+  return {day, time.time_since_epoch() / settings_.file_length};
 }
 
 void Folder::check_room() {
@@ -63,29 +67,33 @@ void Folder::begin(FrameNumber number) {
   const Buffer header = container_->header(0, 0);
   size_ = header.size();
   file_ = Descriptor(checked(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666), path_));
+  kept_.emplace(path_);
   write_at(0, header);
   sync_folders_above(path_);
 }
 
-void Folder::write_at(std::uint64_t place, Bytes bytes) const {
+void Folder::write_at(std::uint64_t place, Bytes bytes) {
   while (!bytes.empty()) {
-    const ssize_t done =
-        checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(place)), path_);
+    const auto write = [&] {
+      return pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(place));
+    };
+    const ssize_t done = checked(kept_->write(write), path_);
     bytes = bytes.subspan(done);
     place += done;
   }
 }
 
-void Folder::save_header(std::uint64_t index_at) const {
+void Folder::save_header(std::uint64_t index_at) {
   write_at(0, container_->header(next_ - first_, index_at));
   checked(fdatasync(file_.get()), path_);
+  if (kept_->is_lost()) throw LostFile(path_);
 }
 
 void Folder::finish() {
   if (next_ == first_) {
     std::filesystem::remove(path_);
   } else {
-    checked(ftruncate(file_.get(), static_cast<off_t>(size_)), path_);
+    checked(kept_->write([&] { return ftruncate(file_.get(), static_cast<off_t>(size_)); }, size_), path_);
     write_at(0, container_->header(next_ - first_, 0));  // There may be no room for the index.
     write_at(size_, container_->index(size_));
     save_header(size_);
@@ -95,6 +103,8 @@ void Folder::finish() {
 
 void Folder::abandon() try {
   if (file_) finish();
+} catch (const LostFile&) {
+  file_ = {};
 } catch (const std::runtime_error& error) {
   spdlog::warn("a file is left with no index: {}", error.what());
   file_ = {};

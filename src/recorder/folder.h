@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "io/descriptor.h"
+#include "io/kept_file.h"
 #include "recorder/container.h"
 #include "recorder/spooler.h"
 
@@ -30,13 +31,13 @@ class Folder final : public Disk {
  private:
   void check_room();
   void begin(FrameNumber number);
-  void write_at(std::uint64_t place, Bytes bytes) const;
-  void save_header(std::uint64_t index_at = 0) const;
+  void write_at(std::uint64_t place, Bytes bytes);
+  void save_header(std::uint64_t index_at = 0);
   /// Cuts off any part of a frame, and adds the index.
   void finish();
   /// The same, as far as the disk allows.
   void abandon();
-  std::int64_t turn_of(FrameNumber number) const;
+  std::pair<std::chrono::sys_days, std::int64_t> turn_of(FrameNumber number) const;
 
   const hand_off::Streams streams_;
   const Settings settings_;
@@ -45,6 +46,7 @@ class Folder final : public Disk {
   // Of the open file, if there is one.
   Descriptor file_;
   std::filesystem::path path_;
+  std::optional<KeptFile> kept_;
   std::unique_ptr<Container> container_;
   Buffer coding_;
   FrameNumber first_ = 0;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "io/kept_file.h"
 #include "rtp/media_clock.h"
 
 namespace framelock::recorder {
@@ -45,15 +46,22 @@ void Spooler::run(const std::stop_token& stop) {
     }
     const bool syncs = unsynced_ >= (next ? rate_.frames_in(kSyncEvery) : 1);
     std::string failure;
+    std::string lost_file;
     lock.unlock();
     try {
       if (next) disk_.write(next->number, next->frame);
       if (syncs) disk_.sync();
+    } catch (const LostFile& error) {
+      lost_file = error.what();
     } catch (const std::runtime_error& error) {
       failure = error.what();
     }
     lock.lock();
-    if (!failure.empty()) {
+    if (!lost_file.empty()) {
+      lost_ += std::exchange(unsynced_, 0);
+      lost_file_ = lost_file;
+      lost_file_at_ = posted_at_;
+    } else if (!failure.empty()) {
       lost_ += std::exchange(unsynced_, 0) + std::ssize(std::exchange(queue_, {}));
       to_skip_ = rate_.frames_in(kRetryAfter);
       failure_ = failure;
@@ -73,7 +81,12 @@ Status Spooler::status(MonoTime now, std::uint64_t patched_frames, std::uint64_t
   status.add("record_frames_total", {}, static_cast<double>(saved_));
   status.add("record_lost_frames_total", {}, static_cast<double>(lost_ + missed_));
   status.add("record_patched_frames_total", {}, static_cast<double>(patched_));
-  if (!failure_.empty()) status.alarm("record_failing", {}, "is not recording: " + failure_);
+  if (!failure_.empty()) {
+    status.alarm("record_failing", {}, "is not recording: " + failure_);
+  } else if (now < lost_file_at_ + kLostFileAlarmLasts) {
+    status.alarm("record_failing", {},
+                 "has lost the file that it was writing, and begun another: " + lost_file_);
+  }
   if (now < behind_at_ + kHold)
     status.alarm("record_slow", {}, "has a disk that is over a second behind; at three, frames are lost");
   if (now > posted_at_ + kHold) {

@@ -11,6 +11,7 @@
 namespace framelock::recorder {
 
 /// Each call may take any time, and throws std::runtime_error if it fails. It may be called again after that.
+/// A LostFile says that the disk is well, and will take the next frame in a new file.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -30,6 +31,8 @@ class Spooler {
   /// A longer queue is dropped whole, since each gap begins a new file.
   static constexpr Duration kLongestQueue = 3s;
   static constexpr Duration kRetryAfter = 1s;
+  /// Recording goes on at once after a file is lost, so the alarm must outlast its cause.
+  static constexpr Duration kLostFileAlarmLasts = 1min;
 
   Spooler(MonoTime now, Rate rate, Disk& disk);
 
@@ -59,6 +62,8 @@ class Spooler {
   std::uint64_t patched_ = 0;
   std::uint64_t missed_ = 0;
   std::string failure_;  ///< Until a sync succeeds.
+  std::string lost_file_;
+  MonoTime lost_file_at_ = MonoTime::min();
   MonoTime posted_at_;
   MonoTime behind_at_ = MonoTime::min();
   MonoTime patched_at_ = MonoTime::min();

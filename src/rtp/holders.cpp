@@ -30,6 +30,7 @@ Holders::Holders(std::filesystem::path file) : file_(std::move(file)) {
     if (const auto from = Address::parse(text.substr(0, text.find(kPassesForClosed))))
       holder.addresses.insert(*from);
   }
+  if (!holders_.empty()) saver_.watch(file_, [this] { save_soon(); });
 }
 
 HoldersPorts Holders::of(Id flow, const RtpInput& input) const {
@@ -43,10 +44,14 @@ void Holders::note(Id flow, const RtpInput& input, const HoldersPorts& holder) {
   const std::pair noted(place_of(input), holder);
   const std::scoped_lock lock(mutex_);
   if (std::exchange(holders_[flow], noted) == noted || file_.empty()) return;
+  save_soon();
+}
+
+void Holders::save_soon() {
   saver_.save("Which senders hold the inputs", [this] { save(); });
 }
 
-void Holders::save() const {
+void Holders::save() {
   std::string text;
   {
     const std::scoped_lock lock(mutex_);
@@ -58,6 +63,7 @@ void Holders::save() const {
     }
   }
   write_private_file(file_, text);
+  saver_.watch(file_, [this] { save_soon(); });
 }
 
 }  // namespace framelock::rtp

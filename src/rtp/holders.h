@@ -24,7 +24,8 @@ class Holders {
   void note(Id flow, const RtpInput& input, const HoldersPorts& holder);
 
  private:
-  void save() const;
+  void save_soon();
+  void save();
 
   const std::filesystem::path file_;
   mutable std::mutex mutex_;

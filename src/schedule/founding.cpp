@@ -320,9 +320,7 @@ Founding::Opening Founding::open(const Scene& scene, const Plan& plan, const Gen
     return answered.generation.era == scene.mine.era && before.lacks(answered);
   };
   if (std::ranges::any_of(answers_known_to(offers), is_lost)) return {.doubt = Doubt::kBehind};
-  const bool are_unbroken =
-      std::ranges::all_of(offers, [](const Offer& offer) { return offer.terms.is_unbroken; });
-  if (plan.right == Plan::Right::kTickets && !scene.conditions.desks.lets_two_start(are_unbroken) &&
+  if (plan.right == Plan::Right::kTickets && !scene.conditions.desks.lets_two_start() &&
       may_be_ahead_elsewhere(scene, offers))
     return {.doubt = Doubt::kDeskMissing};
   Opening opening{before};

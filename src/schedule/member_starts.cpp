@@ -16,6 +16,13 @@ constexpr Duration kWaitForClocks = 2s;
 constexpr Duration kTimeToPrevail = 5s;
 constexpr Duration kThirdDroppedOutAfter = 500ms;
 
+/// A router that never stopped, and that saw the third drop out before its partner, is the witness in place
+/// of a silent desk, if the partner's disk is as it was left or nobody could give an order. The disk's own
+/// word is not enough, since a snapshot of a machine's memory brings that back too.
+bool may_stand_in_for_desks(const DesksWord& desks, const Standing& partner) {
+  return desks.are_all_silent || (partner.starting && partner.starting->is_unbroken && !desks.may_see_it_run);
+}
+
 }  // namespace
 
 Doubt Member::doubt() const { return is_in_generation_ ? doubt_of_partner_ : founding_.doubt(); }
@@ -86,9 +93,9 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
     if (auto ledger = applicant_.poll(standing(now), callers_))
       return enter(now, *std::move(ledger), effects);
   }
-  // With no desk to ask or to give an order, a router that never stopped is the witness.
   Conditions witnessed = conditions;
-  witnessed.desks.is_whole |= conditions.desks.are_all_silent && callers_.of(last_partner_) != nullptr;
+  if (const Caller* partner = callers_.of(last_partner_))
+    witnessed.desks.is_whole |= may_stand_in_for_desks(conditions.desks, partner->standing);
   const Founding::Outcome outcome =
       founding_.poll({now, setup_, witnessed, standing(now), ledger_, callers_});
   if (const Proposal* proposal = founding_.proposal())
@@ -237,9 +244,9 @@ bool Member::must_start_with(MonoTime now, const DesksWord& desks, const Standin
     const bool had_outlasted_third =
         place != self_ && !peers_[place].third_hop.up &&
         peers_[third_of(self_, place)].heard + kThirdDroppedOutAfter + silence() < peers_[place].heard;
-    if (had_outlasted_third && desks.are_all_silent) last_partner_ = partner.life;
+    if (had_outlasted_third && may_stand_in_for_desks(desks, partner)) last_partner_ = partner.life;
   }
-  if (partner.starting && !desks.lets_two_start(partner.starting->is_unbroken) && last_partner_ == kNoLife) {
+  if (partner.starting && !desks.lets_two_start() && last_partner_ == kNoLife) {
     doubt_of_partner_ = desks.is_awaited ? Doubt::kNone : Doubt::kDeskMissing;
     return false;
   }

@@ -43,7 +43,8 @@ struct Starting {
   Life unseated_since;              ///< As in Papers, once it is on disk.
   bool has_left = false;            ///< The schedule has gone on without its router since that ledger.
   std::vector<Milestone> answered;  ///< As in DesksWord.
-  /// It cannot have forgotten anything: its process has been in a generation, or its disk is as that left it.
+  /// Its process has been in a generation, or its disk is as that left it. So it has forgotten nothing,
+  /// unless its machine has been put back with its memory.
   bool is_unbroken = false;
 
   bool operator==(const Starting&) const = default;

@@ -52,11 +52,8 @@ struct DesksWord {
   bool are_all_silent = false;  ///< So nobody can give an order.
   bool may_see_it_run = false;  ///< One that has spoken sees ticks committed, or has yet to look.
 
-  /// Whether two routers may start without the third. If neither can have forgotten an answer, they need no
-  /// witness, since every answer was on one of their disks.
-  bool lets_two_start(bool are_both_unbroken) const {
-    return !may_see_it_run && (is_whole || are_both_unbroken);
-  }
+  /// Whether two routers may start without the third.
+  bool lets_two_start() const { return !may_see_it_run && is_whole; }
 };
 
 /// What a member is told of the world at each poll.

@@ -5,6 +5,9 @@
 #include <regex>
 #include <stdexcept>
 
+#include "time/calendar.h"
+#include "time/utc.h"
+
 namespace framelock {
 namespace {
 
@@ -15,10 +18,6 @@ using std::chrono::sys_days;
 using Parts = std::match_results<std::string_view::const_iterator>;
 
 constexpr seconds kJustPassed = 1h;
-
-ShowTime show_time(sys_days day, seconds second = {}) {
-  return ShowTime(day.time_since_epoch() + second + tai_ahead_of_utc());
-}
 
 /// SMPTE ST 12-1 counts thirty to the second, and leaves out the first two counts of each minute but every
 /// tenth. At 59.94 a count is a pair of frames, each of which gets a label of its own here.
@@ -31,7 +30,7 @@ class DropFrame {
 
   /// ST 2059-1's daily jam: the count starts afresh with the first that begins at or after midnight.
   FrameNumber jam(sys_days day) const {
-    return (rate_.frame_from(show_time(day)) + per_count_ - 1) / per_count_ * per_count_;
+    return (rate_.frame_from(show_time_of(day)) + per_count_ - 1) / per_count_ * per_count_;
   }
 
   /// A day has two or three counts more than labels, so these run on into the next day's.
@@ -77,7 +76,7 @@ Timecode parse_label(Rate rate, std::string_view text) {
 FrameNumber frame_of(Rate rate, const Timecode& time) {
   const DropFrame count(rate);
   const FrameNumber frame = time.drops ? count.jam(time.day) + count.since_jam(time)
-                                       : rate.frame_from(show_time(time.day, time.second)) + time.frame;
+                                       : rate.frame_from(show_time_of(time.day + time.second)) + time.frame;
   const Timecode found = timecode_of(rate, frame);
   if (found.second == time.second && found.frame == time.frame) return frame;
   throw std::invalid_argument(
@@ -90,34 +89,31 @@ FrameNumber frame_of(Rate rate, const Timecode& time) {
 }  // namespace
 
 std::string Timecode::label() const {
-  const std::chrono::hh_mm_ss time(second);
-  return fmt::format("{:02}:{:02}:{:02}{}{:02}", time.hours().count(), time.minutes().count(),
-                     time.seconds().count(), drops ? ';' : ':', frame);
+  return fmt::format("{}{}{:02}", time_of_day_text(day + second), drops ? ';' : ':', frame);
 }
 
-std::string Timecode::date() const {
-  const std::chrono::year_month_day date(day);
-  return fmt::format("{}-{:02}-{:02}", static_cast<int>(date.year()), static_cast<unsigned>(date.month()),
-                     static_cast<unsigned>(date.day()));
+std::string Timecode::date() const { return date_text(day); }
+
+sys_days day_of_count(Rate rate, FrameNumber frame) {
+  const sys_days day = floor<days>(utc_of(rate.capture(frame)));
+  return DropFrame::is_for(rate) && frame < DropFrame(rate).jam(day) ? day - days(1) : day;
 }
 
 Timecode timecode_of(Rate rate, FrameNumber frame) {
+  if (DropFrame::is_for(rate)) {
+    const DropFrame count(rate);
+    const sys_days day = day_of_count(rate, frame);
+    return count.label(day, frame - count.jam(day));
+  }
   const auto second = floor<seconds>(rate.capture(frame));
-  const std::chrono::sys_seconds utc(second.time_since_epoch() - tai_ahead_of_utc());
-  sys_days day = floor<days>(utc);
-  if (!DropFrame::is_for(rate)) return {day, utc - day, frame - rate.frame_from(second)};
-  const DropFrame count(rate);
-  if (frame < count.jam(day)) --day;
-  return count.label(day, frame - count.jam(day));
+  const auto utc = floor<seconds>(utc_of(second));
+  return {floor<days>(utc), utc - floor<days>(utc), frame - rate.frame_from(second)};
 }
 
 sys_days parse_date(std::string_view text) {
   // From the year 2200 on, times in nanoseconds would soon overflow.
-  static const std::regex kGrammar(R"((2[01]\d\d)-(\d\d)-(\d\d))");
-  if (Parts parts; std::regex_match(text.begin(), text.end(), parts, kGrammar)) {
-    const auto date = std::chrono::year(std::stoi(parts[1])) / std::stoi(parts[2]) / std::stoi(parts[3]);
-    if (date.ok()) return date;
-  }
+  if (const auto day = read_date(text); day && (text.starts_with("20") || text.starts_with("21")))
+    return *day;
   throw std::invalid_argument("a date is needed, such as 2030-06-13");
 }
 

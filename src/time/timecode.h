@@ -18,6 +18,9 @@ struct Timecode {
 };
 
 Timecode timecode_of(Rate rate, FrameNumber frame);
+/// The day from whose start the frame's label is counted. In drop frame, a few at the start of a day are
+/// still of the last one's count.
+std::chrono::sys_days day_of_count(Rate rate, FrameNumber frame);
 
 // These throw std::invalid_argument, with the cause.
 

@@ -59,6 +59,22 @@ TEST(TokenKeeper, AWithdrawalIsReadWhileTheStoreHangs) {
   disk_hangs = false;
 }
 
+TEST(TokenKeeper, ACopyThatIsDeletedIsSavedAgain) {
+  const Scratch scratch;
+  Rig rig("secrets = '" + (scratch / "secrets").string() + "'\nstores = '" + (scratch / "stores").string() +
+          "'\n" + rig_show());
+  write_missing_bundles(*rig.show);
+  issue_tokens(*rig.show, {{"anna", {"world"}}});
+  withdraw_token(*rig.show, "anna");
+  Desk& desk = rig.machine("london/desk").start<Desk>(rig.show);
+  const auto is_saved = [&] { return !read_token_copy(*rig.show, desk.self()).withdrawn.empty(); };
+  { const TokenKeeper first_run(desk, desk.tokens()); }
+  const TokenKeeper keeper(desk, desk.tokens());
+  ASSERT_TRUE(is_saved());
+  std::filesystem::rename(desk.self().store, scratch / "moved");
+  EXPECT_TRUE(comes_true(is_saved));
+}
+
 }  // namespace
 }  // namespace framelock::sim
 

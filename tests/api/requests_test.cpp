@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "desk/api/authorizer.h"
+#include "desk/api/reports.h"
 #include "show/shows.h"
+#include "support/leap_seconds_zone.h"
 
 namespace framelock {
 namespace {
@@ -137,6 +139,16 @@ TEST_F(Requests, ATimeThatDoesNotExistIsRefused) {
   for (const char* time : {"2027-02-29T00:00:00Z", "2030-04-31T00:00:00Z", "2030-01-01T00:00:00+25:00",
                            "2030-01-01T00:00:00-24:00", "2030-01-01T00:00:61Z"})
     EXPECT_THAT(verdict(time), HasSubstr("since: ")) << time;
+}
+
+TEST_F(Requests, TimesAreOfUtcUnderATimeZoneThatCountsLeapSeconds) {
+  const Scratch scratch;
+  const LeapSecondsZone zone(scratch);
+  const ShowTime time(std::chrono::days(22'000) + 250ms + tai_ahead_of_utc());
+  EXPECT_EQ(utc_text(time), "2030-03-27T00:00:00.250Z");
+  for (const std::string text : {"2030-03-27T00:00:00.25Z", "2030-03-27T02:00:00.250+02",
+                                 "2030-03-26T18:30:00.25-0530", "2030-3-27T5:45:00.25%2B05:45"})
+    EXPECT_EQ(Query("/?since=" + text, {"since"}).time("since"), time) << text;
 }
 
 TEST_F(Requests, AnAllowanceIsSpentAndEarnedBack) {

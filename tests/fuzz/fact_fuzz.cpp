@@ -8,6 +8,7 @@
 #include "incident/incident_log.h"
 #include "incident/path_history.h"
 #include "incident/wording.h"
+#include "node/leap_sync.h"
 
 namespace framelock {
 namespace {
@@ -15,10 +16,20 @@ namespace {
 constexpr std::size_t kLogBytes = 4000;
 constexpr ShowTime kNow{std::chrono::years(60)};
 
+void fuzz_leaps(const Show& show, Bytes input) {
+  const LeapMessage report = decode<LeapMessage>(input).value_or(std::nullopt);
+  VolatileRecords records;
+  LeapSync leaps(show.catalogue.front(), records);
+  leaps.follow(show, kNow, {37s});
+  if (report) leaps.hear(show.catalogue.back(), *report);
+  leaps.trouble();
+}
+
 void fuzz(Bytes input) {
   decode<LinkHistory>(input);
 
   static const ShowPtr show = TinyShow(kTwinsAndSound).show;
+  fuzz_leaps(*show, input);
   Draws draws(input);
   Inventor inventor(draws, *show, kNow);
   inventor.words.insert(inventor.words.end(),

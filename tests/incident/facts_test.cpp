@@ -199,6 +199,18 @@ TEST(FactFile, KeepsTheNewestVersionsAndSetsDamageAside) {
   EXPECT_NE(FactFile(scratch / "gone").save({version(1, 1)}, {}).failure, "");
 }
 
+TEST(FactFile, ThatIsDeletedIsSavedAgain) {
+  const Scratch scratch;
+  const Facts facts{std::make_shared<const Fact>(fact_of("v1", 1))};
+  std::optional<FactFile> file(std::in_place, scratch.path());
+  file->save(facts, {});
+  remove(scratch / "incidents.db");
+  EXPECT_TRUE(file->save({}, {}).is_new);
+  file->save(facts, {});
+  file.emplace(scratch.path());
+  EXPECT_THAT(file->save({}, {}).found, SizeIs(1));
+}
+
 const Fact kEveryField{
     {Id{1}, 2, 3}, 4,    "w", "k",
     "s",           "a",  "t", ShowTime(5ns),

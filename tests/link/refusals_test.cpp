@@ -126,8 +126,8 @@ TEST(Refusals, AReceiverMaySendOnlyReportsNacksPromisesItsStatusAndSignedFiles) 
   EXPECT_THAT(heard, testing::UnorderedElementsAre(
                          Topic::kStatus, Topic::kReceiverReport, Topic::kNack, Topic::kHolder,
                          Topic::kReceipts, Topic::kSilentLeg, Topic::kPlacement, Topic::kAllowances,
-                         Topic::kAir, Topic::kFacts, Topic::kHistory, Topic::kSound, Topic::kSourceStatus,
-                         Topic::kApply, Topic::kFounding, Topic::kAdoptionRequest));
+                         Topic::kAir, Topic::kFacts, Topic::kHistory, Topic::kLeaps, Topic::kSound,
+                         Topic::kSourceStatus, Topic::kApply, Topic::kFounding, Topic::kAdoptionRequest));
 }
 
 TEST(Refusals, AVenuesSecretCannotGiveTheTime) {

@@ -9,6 +9,7 @@
 #include "show/sources.h"
 #include "sidecar/jobs.h"
 #include "support/command.h"
+#include "support/lost_files.h"
 #include "time/timecode.h"
 
 namespace framelock::recorder {
@@ -148,6 +149,47 @@ TEST_F(Files, KeepTheirWholeFramesWhenAWriteFails) {
   disk.write(start + 30, frame_of(30));
   disk.sync();
   expect_frames(files().at(1), 30, 31);
+}
+
+TEST_F(Files, ThatAreLostWhileTheyAreWrittenCountAsLostAndAreFollowedAtOnceByAnother) {
+  const FrameNumber batch = kRate.frames_in(Spooler::kSyncEvery);
+  for (const auto& [name, lose] : ways_to_lose_files()) {
+    if (name.find("logs") != std::string::npos) continue;
+    SCOPED_TRACE(name);
+    std::filesystem::remove_all(scratch / "v");
+    Folder disk = folder();
+    Spooler spooler({}, kRate, disk);
+    const auto counted = [&](std::size_t metric) { return spooler.status({}, 0).metrics.at(metric).value; };
+    FrameNumber count = 0;
+    const auto record = [&](FrameNumber frames) {
+      for (const FrameNumber end = count + frames; count < end; ++count)
+        spooler.post({}, start + count, frame_of(count));
+      EXPECT_TRUE(eventually([&] { return counted(0) + counted(1) == static_cast<double>(count); }));
+    };
+    record(1);
+    const Backup backup(scratch / "v/cam");
+    record(1);
+    lose(backup);
+    record(3 * batch);
+    const auto lost = static_cast<FrameNumber>(counted(1));
+    EXPECT_THAT(lost, testing::AllOf(testing::Gt(0), testing::Le(batch)));
+    EXPECT_THAT(spooler.status({}, 0).alarms, ElementsAre(testing::Field(&Alarm::kind, "record_failing")));
+    ASSERT_FALSE(files().empty());
+    expect_frames(files().back(), 2 + lost, count);
+  }
+}
+
+TEST_F(Files, BeginWhereDropFrameStartsItsCountAfresh) {
+  using std::chrono::days;
+  for (std::chrono::sys_days day(days(21'000)); day < std::chrono::sys_days(days(21'008)); day += days(1)) {
+    for (const Duration length : {10min, 7min}) {
+      std::filesystem::remove_all(scratch / "v");
+      const FrameNumber first = frame_labelled(kRate, "00:00:00;00", day);
+      Folder disk({kRate, {{kPicture}}, {{}}}, {scratch / "v/cam", "v/cam", length});
+      for (FrameNumber count = 0; count < 20; ++count) disk.write(first - 10 + count, frame_of(count));
+      EXPECT_THAT(files(), ElementsAre(testing::_, HasSubstr(fmt::format("_00.00.00.00_{}.mkv", first))));
+    }
+  }
 }
 
 TEST_F(Files, AreNotBegunOnADiskThatIsNearlyFull) {

@@ -10,7 +10,9 @@
 #include "as_run/waiting_rows.h"
 #include "io/as_run_store.h"
 #include "io/record_folder.h"
-#include "support/scratch.h"
+#include "support/command.h"
+#include "support/leap_seconds_zone.h"
+#include "support/lost_files.h"
 
 namespace framelock {
 namespace {
@@ -224,6 +226,69 @@ TEST_F(AsRunFolderTest, ADayThatIsDeletedWhileTheRouterRunsCountsAsLost) {
   EXPECT_EQ(folder->holdings().losses, 1);
   EXPECT_THAT(folder->holdings().holdings.of(VolumeId{1}).rows,
               ElementsAre(RowRun{3, 3, kMidnight, kMidnight}));
+}
+
+TEST_F(AsRunFolderTest, ClaimsNoRowsThatItsFilesHaveLost) {
+  const fs::path days = scratch / "days";
+  for (const bool adds_first : {false, true}) {
+    for (const auto& [name, lose] : ways_to_lose_files()) {
+      SCOPED_TRACE(name);
+      folder.reset();
+      fs::remove_all(days);
+      folder.emplace(days);
+      const auto add_to_each_day = [&](Duration into) {
+        add({cut_at(kMidnight - 48h + into), cut_at(kMidnight - 24h + into), cut_at(kMidnight + into)});
+      };
+      add_to_each_day(1s);
+      const Backup backup(days);
+      add_to_each_day(2s);
+      lose(backup);
+      // A day that is found damaged fails one try.
+      const auto until_done = [](const auto& work) {
+        EXPECT_TRUE(eventually([&] {
+          try {
+            work();
+            return true;
+          } catch (const std::runtime_error&) {
+            return false;
+          }
+        }));
+      };
+      if (adds_first) until_done([&] { add({cut_at(kMidnight + 3s)}); });
+      until_done([&] { folder->look_for_losses(); });
+      const Backup after_power_cut(days);
+      AsRunFolder found(after_power_cut.copy());
+      found.survey();
+      EXPECT_TRUE(found.holdings().holdings == folder->holdings().holdings);
+      EXPECT_EQ(has_row(found.holdings().holdings.of(VolumeId{1}).rows, last_number) || !adds_first, true);
+    }
+  }
+}
+
+TEST_F(AsRunFolderTest, IsTheSameUnderATimeZoneThatCountsLeapSeconds) {
+  const LeapSecondsZone zone(scratch);
+  add({cut_at(kMidnight - 1s), cut_at(kMidnight)});
+  reopen();
+  folder->survey();
+  EXPECT_THAT(read(), ElementsAre(cut_at(kMidnight - 1s), cut_at(kMidnight)));
+  EXPECT_TRUE(fs::exists(scratch / "2030-03-27.db"));
+}
+
+TEST_F(AsRunFolderTest, FilesThatSuchAZoneNamedADayEarlyAreOpenedWhole) {
+  add({cut_at(kMidnight - 1s), cut_at(kMidnight), cut_at(kMidnight + 24h)});
+  folder.reset();
+  fs::rename(scratch / "2030-03-26.db", scratch / "2030-03-25.db");
+  fs::rename(scratch / "2030-03-27.db", scratch / "2030-03-26.db");
+  fs::rename(scratch / "2030-03-28.db", scratch / "2030-03-27.db");
+  // The zone was then changed.
+  const Scratch later;
+  AsRunFolder(later.path()).add(numbered({cut_at(kMidnight + 25h)}, 2));
+  fs::copy(later.path(), scratch.path());
+  reopen();
+  folder->survey();
+  folder->scrub();
+  EXPECT_THAT(read(), ElementsAre(cut_at(kMidnight - 1s), cut_at(kMidnight), cut_at(kMidnight + 24h),
+                                  cut_at(kMidnight + 25h)));
 }
 
 TEST_F(AsRunFolderTest, RoutersThatStoredTheSameDayInAnOlderFormatNumberItAlike) {

@@ -10,6 +10,8 @@
 #include "io/store.h"
 #include "sim/show/disk.h"
 #include "store/volatile_disk.h"
+#include "support/command.h"
+#include "support/lost_files.h"
 
 namespace framelock {
 namespace {
@@ -189,6 +191,24 @@ TEST(RecordFolder, KeepsRecordsInOrderOnceTheDiskLetsItAndNeverGivesADamagedOne)
   folder.emplace(scratch / "records");
   EXPECT_THAT(folder->names(""), ElementsAre("a/kept", "c"));
   EXPECT_EQ(RecordFolder::read(scratch / "records", "a/kept"), Buffer{2});
+}
+
+TEST(RecordFolder, WritesAgainWhatIsLost) {
+  const Scratch scratch;
+  const fs::path path = scratch / "records";
+  RecordFolder(path).put("read", Buffer{1}, {});
+  RecordFolder folder(path);
+  await([&](auto done) { folder.put("written", Buffer{1}, done); });
+  const Backup backup(path);
+  await([&](auto done) { folder.put("written", Buffer{2}, done); });
+  const auto is_whole = [&] {
+    return RecordFolder::read(path, "read") == Buffer{1} && RecordFolder::read(path, "written") == Buffer{2};
+  };
+  ways_to_lose_files().at("an older copy is written over its files")(backup);
+  EXPECT_TRUE(eventually(is_whole));
+  ASSERT_TRUE(folder.wait(1min));
+  fs::rename(path, scratch / "moved");
+  EXPECT_TRUE(eventually(is_whole));
 }
 
 TEST(SimulatedDisk, LosesOnlyTheRecordsThatWereNotConfirmed) {

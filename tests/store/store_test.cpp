@@ -13,7 +13,8 @@
 #include <sstream>
 
 #include "drill/faults/fault_layer.h"
-#include "support/scratch.h"
+#include "support/command.h"
+#include "support/lost_files.h"
 
 namespace framelock {
 namespace {
@@ -113,6 +114,49 @@ TEST_F(StoreTest, KeepsEachProductionsSavesOverARestart) {
   EXPECT_EQ(store->load(kWorld), expected[kWorld]);
   EXPECT_EQ(store->load(kOther), expected[kOther]);
   EXPECT_THAT(alarms(), IsEmpty());
+}
+
+TEST_F(StoreTest, ConfirmsNoSaveToAFileThatIsLost) {
+  spdlog::set_level(spdlog::level::off);
+  for (std::uint8_t mark = 0; const auto& [name, lose] : ways_to_lose_files()) {
+    SCOPED_TRACE(name);
+    save(kWorld, save_of(++mark, true));
+    const Backup backup(directory);
+    save(kOther, save_of(++mark, true));
+    store->put("page", Buffer{mark}, {});
+    save(kWorld, save_of(++mark, false));
+    lose(backup);
+    save(kWorld, save_of(++mark, false));
+    EXPECT_THAT([&] { SqliteStore second(directory, faults, Show()); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("another router is using this store")));
+    const Backup after_power_cut(directory);
+    StoreFile found(after_power_cut.copy() / "schedule.db");
+    EXPECT_TRUE(found.read() == expected);
+    EXPECT_TRUE(found.read_named().get("page"));
+  }
+}
+
+TEST_F(StoreTest, IsWrittenAgainThoughNothingIsSaved) {
+  save(kWorld, save_of(1, true));
+  std::filesystem::remove_all(directory);
+  EXPECT_TRUE(eventually([&] { return exists(file); }));
+  reopen();
+  EXPECT_EQ(store->load(kWorld), expected[kWorld]);
+}
+
+TEST_F(StoreTest, ThatAnotherRouterHasTakenOverIsLeftAlone) {
+  save(kWorld, save_of(1, true));
+  const std::filesystem::path other = scratch / "other";
+  std::optional<SqliteStore> second(std::in_place, other, faults, Show());
+  faults.faults().disk_full = true;
+  std::filesystem::rename(directory, scratch / "moved");
+  std::filesystem::create_directory_symlink(other, directory);
+  faults.faults().disk_full = false;
+  auto saved = begin_save(kWorld, save_of(2, true));
+  EXPECT_TRUE(eventually([&] { return !alarms().empty(); }));
+  EXPECT_EQ(saved.wait_for(500ms), std::future_status::timeout);
+  second.reset();
+  saved.get();
 }
 
 TEST_F(StoreTest, RefusesASecondRouter) {

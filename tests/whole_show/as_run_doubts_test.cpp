@@ -329,6 +329,19 @@ std::vector<AsRun> leave_no_room(Studio& studio, std::span<const std::string> ro
   return waiting;
 }
 
+TEST(AsRunDoubts, AnAcknowledgedBookingIsLoggedThoughLaterCutsHaveTakenAllTheRoom) {
+  Studio studio;
+  const ShowTime began = studio.world.now();
+  const FrameNumber due = studio.leaving_in(40s);
+  ASSERT_EQ(studio.press(Take{to(3), due, due, true}).result, Result::kAck);
+  leave_no_room(studio);
+  cut(studio, 1);
+  ASSERT_EQ(studio.shown(due), "v1/cam3");
+  studio.world.run_for(5s);
+  EXPECT_THAT(fetch(studio, {{.from = began, .operators = {"anna"}}}, true).cuts,
+              ElementsAre(testing::Property(&AsRun::frame, due)));
+}
+
 TEST(AsRunDoubts, CutsThatAllThreeHadNoRoomForAreNotPassedOver) {
   Studio studio;
   const std::vector<AsRun> waiting = leave_no_room(studio);

@@ -394,14 +394,36 @@ TEST_F(OldDisks, AreNotFearedByARouterThatOutlastedTheThirdIfNoDeskCouldGiveAnOr
 TEST_F(OldDisks, AreNotFearedByTwoRoutersThatProveTheirsThoughADeskIsLost) {
   stop(studio, {"a/r3", "b/desk"});
   ASSERT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
-  for (const Names& routers : {Names{"a/r1"}, Names{"a/r1", "a/r2"}}) {
-    studio.cluster.disk(id_of(routers.back())).has_boot_note = true;
-    restart(studio, routers);
+  for (const std::string router : {"a/r1", "a/r2"}) {
+    studio.world.run_for(2s);
+    studio.cluster.disk(id_of(router)).has_boot_note = true;
+    restart(studio, {router});
     studio.world.run_for(3s);
     EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
   }
   studio.cluster.disk(id_of("a/r1")).has_boot_note = false;
   restart(studio, {"a/r1"});
+  expect_wait("without b/desk");
+}
+
+TEST_F(OldDisks, OfAMachineThatIsPutBackWithItsMemoryStartNothingWithoutTheDesk) {
+  roll_back_one();
+  stop(studio, {"b/desk"});
+  for (const std::string& router : kRouters) studio.cluster.disk(id_of(router)).has_boot_note = true;
+  restart(studio, {"a/r1", "a/r2"});
+  expect_wait("without b/desk");
+  restart(studio, {"a/r3", "b/desk"});
+  studio.world.run_for(8s);
+  expect_work_kept();
+}
+
+/// The snapshot of a/r1 could be of any moment before it was cut off from a/r3, and goes on from there.
+TEST_F(OldDisks, AreFearedByARouterThatRanOnWithoutItsPartner) {
+  stop(studio, {"a/r2"});
+  studio.world.run_for(1s);
+  stop(studio, {"a/r3", "b/desk"});
+  studio.cluster.disk(id_of("a/r2")).has_boot_note = true;
+  restart(studio, {"a/r2"});
   expect_wait("without b/desk");
 }
 

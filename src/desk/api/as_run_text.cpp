@@ -1,11 +1,11 @@
 #include "desk/api/as_run_text.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "desk/api/json_text.h"
+#include "desk/api/reports.h"
 #include "time/timecode.h"
 
 namespace framelock {
@@ -31,10 +31,6 @@ std::string json_origin(const AsRun& row) {
   }
   return fmt::format(R"("operator":null,"sender":null,"sequence":0,"notice":"{}"{})", cause_of(row),
                      row.unsure_from() > 0 ? fmt::format(R"(,"unsure_from":{})", row.unsure_from()) : "");
-}
-
-Duration since_1970_utc(const AsRun& cut) {
-  return (cut.time + cut.dated_ahead).time_since_epoch() - tai_ahead_of_utc();
 }
 
 /// A month, whole or cut short, or a half of the day.
@@ -103,21 +99,19 @@ std::string as_run_json(const std::vector<AsRun>& cuts, const std::string& next,
   for (const AsRun& cut : cuts) {
     const std::string sound =
         cut.sounds().empty() ? "" : fmt::format(R"(,"heard":[{}])", json_items(cut.sounds()));
-    const Duration utc = since_1970_utc(cut);
-    add_item(
-        text,
-        fmt::format(R"({{"output":{},"output_id":"{}","production":{},"frame":{},"time":"{:%FT%T}.{:03}Z",)"
-                    R"("timecode":"{}","cameras":[{}]{},{},"exact":{},"fallback":{}{}{}}})",
-                    json_string(cut.output.text()), id_text(cut.output.id), json_string(cut.production.name),
-                    cut.frame(), fmt::gmtime(utc / 1s), utc / 1ms % 1000,
-                    timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()), sound,
-                    json_origin(cut), is_exact(cut), is_fallback(cut),
-                    cut.may_have_aired() ? R"(,"off_air":true,"unsure":true)"
-                    : cut.is_off_air     ? R"(,"off_air":true)"
-                                         : "",
-                    cut.is_superseded       ? R"(,"superseded":true)"
-                    : cut.dated_ahead > 0ns ? R"(,"dated_ahead":true)"
-                                            : ""));
+    add_item(text,
+             fmt::format(R"({{"output":{},"output_id":"{}","production":{},"frame":{},"time":"{}",)"
+                         R"("timecode":"{}","cameras":[{}]{},{},"exact":{},"fallback":{}{}{}}})",
+                         json_string(cut.output.text()), id_text(cut.output.id),
+                         json_string(cut.production.name), cut.frame(), utc_text(cut.time + cut.dated_ahead),
+                         timecode_of(cut.production.rate, cut.frame()).label(), json_items(cut.cameras()),
+                         sound, json_origin(cut), is_exact(cut), is_fallback(cut),
+                         cut.may_have_aired() ? R"(,"off_air":true,"unsure":true)"
+                         : cut.is_off_air     ? R"(,"off_air":true)"
+                                              : "",
+                         cut.is_superseded       ? R"(,"superseded":true)"
+                         : cut.dated_ahead > 0ns ? R"(,"dated_ahead":true)"
+                                                 : ""));
   }
   text += R"(],"missing":[)";
   for (const std::string& production : missing) add_item(text, json_string(production));

@@ -1,6 +1,6 @@
 #include "desk/api/reports.h"
 
-#include <fmt/chrono.h>
+#include <fmt/core.h>
 #include <fmt/format.h>
 
 #include "desk/api/json_text.h"
@@ -8,7 +8,9 @@
 #include "schedule/fallback.h"
 #include "schedule/sound_levels.h"
 #include "show/shuffles.h"
+#include "time/calendar.h"
 #include "time/timecode.h"
+#include "time/utc.h"
 
 namespace framelock {
 namespace {
@@ -207,8 +209,9 @@ Json report_pages(const Show& show, const TokenScope& scope, const PageBook& boo
 }
 
 std::string utc_text(ShowTime time) {
-  const Duration since = time.time_since_epoch() - tai_ahead_of_utc();
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(since / 1s), since % 1s / 1ms);
+  const UtcTime utc = utc_of(time);
+  const auto second = std::chrono::floor<std::chrono::seconds>(utc);
+  return fmt::format("{}T{}.{:03}Z", date_text(second), time_of_day_text(second), (utc - second) / 1ms);
 }
 
 Json report_grant(const Grant& grant) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <regex>
 #include <set>
 
 #include "access/grant_in_show.h"
@@ -11,6 +12,7 @@
 #include "show/seats.h"
 #include "show/sources.h"
 #include "time/timecode.h"
+#include "time/utc.h"
 
 namespace framelock {
 namespace {
@@ -627,20 +629,19 @@ std::optional<ShowTime> Query::time(const std::string& key) const {
   if (!has(key)) return std::nullopt;
   std::string text = *all(key).begin();
   std::ranges::replace(text, ' ', '+');  // A zone's plus that was not escaped.
-  std::tm fields{};
-  double fraction = 0;
-  const char* rest = strptime(text.c_str(), "%FT%T", &fields);
-  if (rest != nullptr && *rest == '.')
-    rest = std::from_chars(rest, text.c_str() + text.size(), fraction, std::chars_format::fixed).ptr;
-  if (rest != nullptr) rest = strptime(rest, "%z", &fields);
-  if (rest == nullptr || *rest != '\0' || fields.tm_year < 71 || fields.tm_year > 300)
+  static const std::regex kGrammar(
+      R"((\d{4})-(\d\d?)-(\d\d?)T(\d\d?):(\d\d?):(\d\d?)(\.\d{1,99})?(?:Z|([+-])(\d\d)(?::?([0-5]\d))?))");
+  std::smatch parts;
+  const auto number = [&](int part) { return parts[part].matched ? std::stoi(parts[part]) : 0; };
+  if (!std::regex_match(text, parts, kGrammar) || number(1) < 1971 || number(1) > 2200)
     reject(key, "a time with its zone is needed, such as 2030-06-13T19:00:00Z or 2030-06-13T21:00:00+02:00");
-  const std::chrono::seconds zone(fields.tm_gmtoff);
-  // strptime allows 31 days in any month, 62 seconds in a minute and 99 hours in a zone.
-  const auto day = std::chrono::year(1900 + fields.tm_year) / (fields.tm_mon + 1) / fields.tm_mday;
-  if (!day.ok() || fields.tm_sec > 60 || std::chrono::abs(zone) >= 24h)
+  const auto day = std::chrono::year(number(1)) / number(2) / number(3);
+  if (!day.ok() || number(4) > 23 || number(5) > 59 || number(6) > 60 || number(9) > 23)
     reject(key, "there is no such day, time or zone");
-  return ShowTime(std::chrono::seconds(timegm(&fields)) - zone + tai_ahead_of_utc() + from_seconds(fraction));
+  const Duration zone = (number(9) * 1h + number(10) * 1min) * (parts[8] == "-" ? -1 : 1);
+  const Duration fraction = from_seconds(std::stod("0" + parts[7].str()));
+  return show_time_of(std::chrono::sys_days(day) + number(4) * 1h + number(5) * 1min + number(6) * 1s - zone +
+                      fraction);
 }
 
 std::int64_t Query::integer(const std::string& key, std::int64_t most, std::int64_t fallback) const {
