@@ -1,6 +1,7 @@
 #include "as_run/witness.h"
 
 #include "as_run/message.h"
+#include "schedule/cold_start.h"
 
 namespace framelock {
 namespace {
@@ -33,13 +34,26 @@ void LogWitness::note(MonoTime now, const Volumes& volumes) {
       continue;
     std::erase_if(seen_, [&, &fresh = volume](const auto& each) {
       const Volume& old = each.second;
-      return (old.production == fresh.production && old.routers == fresh.routers) ||
+      return (old.production == fresh.production && old.routers == fresh.routers &&
+              old.head.started <= fresh.head.started && volumes.contains(old.head.id)) ||
              old.last_heard_of() < kept_from(node_.show(), old, time);
     });
     seen_[id] = volume;
     has_news = true;
   }
   if (has_news) save();
+}
+
+void LogWitness::note_answer(MonoTime now, Id production, const schedule::Generation& generation) {
+  const Production* its = lookup(node_.show().productions, production);
+  const VolumeId id = schedule::volume_of(generation);
+  if (its == nullptr || generation == schedule::Generation{} || !node_.timebase().locked ||
+      seen_.contains(id))
+    return;
+  const ShowTime time = node_.timebase().show(now);
+  seen_[id] = {{.id = id, .started = time, .until = time, .era = generation.era}, its->name, its->routers};
+  save();
+  noted_.erase(its->name);
 }
 
 void LogWitness::on_show(MonoTime now) {

@@ -3,6 +3,7 @@
 #include "as_run/volume.h"
 #include "node/node.h"
 #include "node/records.h"
+#include "schedule/ledger.h"
 
 namespace framelock {
 
@@ -15,10 +16,12 @@ class LogWitness {
   /// Call it before the node's threads start.
   void keep_in(Records& records);
 
-  /// The last for each production on each set of routers.
+  /// The last for each production on each set of routers, and any earlier one that its routers do not know.
   const Volumes& seen() const { return seen_; }
   void on_show(MonoTime now);
   void note(MonoTime now, const Volumes& volumes);
+  /// The desk has had an answer from that volume, which it may not have seen yet.
+  void note_answer(MonoTime now, Id production, const schedule::Generation& generation);
   /// Asks the routers of a production that it has not seen lately.
   void poll(MonoTime now);
 

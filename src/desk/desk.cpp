@@ -33,6 +33,8 @@ struct Desk::Parts {
       if (!replies) return false;
       if (!replies->answers.empty()) witness.note(replies->production, replies->answered);
       commands.on_replies(*replies);
+      if (!replies->answers.empty())
+        as_run.witness().note_answer(now, replies->production, replies->answered.generation);
     } else if (message.topic == Topic::kInquiry) {
       const auto inquiry = decode<schedule::Inquiry>(message.body);
       if (!inquiry) return false;

@@ -60,7 +60,8 @@ TEST_F(Claims, ALateRequestOfADeadLifeUnseatsNobody) {
 /// Five routers, of which the first three have founded an era.
 class Moves : public MemberRig {
  protected:
-  Moves() : MemberRig({.routers = kMostRouters}) {}
+  explicit Moves(bool desk_remembers = false)
+      : MemberRig({.routers = kMostRouters, .desk_remembers = desk_remembers}) {}
 
   void run_all(Duration span) { run(span, {0, 1, 2, 3, 4}); }
   void want(PerMember<int> members) {
@@ -116,7 +117,7 @@ TEST_F(Moves, AnErasTicketsDoNotFoundItAgainOnceTheSeatsHaveMovedOn) {
 /// The seat of member 0 is going to member 3.
 class Handovers : public Moves {
  protected:
-  Handovers() { want({3, 1, 2}); }
+  explicit Handovers(bool desk_remembers = false) : Moves(desk_remembers) { want({3, 1, 2}); }
 
   bool is_claimed() const { return logic(1).state().seats[0].node == node_of(3); }
   /// Returns the newcomer's disk as it was before the claim.
@@ -181,6 +182,28 @@ TEST_F(Handovers, AreNotUndoneByAnOldDiskOfANewcomerThatWasSeenToSave) {
   replace(3, unseated);
   run(10s, {0, 1, 3});
   EXPECT_EQ(voters(), std::set<int>());
+}
+
+class HandoversWithADesk : public Handovers {
+ protected:
+  HandoversWithADesk() : Handovers(true) {}
+};
+
+TEST_F(HandoversWithADesk, AreNotUndoneByAnOldDiskOfANewcomerThatNobodyHereSawSave) {
+  const Stored unseated = await_claim();
+  replace(3, unseated);
+  run(1500ms, {0, 1, 2, 3}, Hitch::kLastsDiskStalled);
+  const std::uint64_t take = answer_a_take_without_member_1();
+  cut_power({0, 1, 2, 3});
+  replace(3, unseated);
+  for (const bool hears_desk : {false, true}) {
+    for (const ProcessPtr& each : cluster.processes()) each->hears_desk = hears_desk;
+    run(10s, {0, 1, 3});
+    EXPECT_EQ(voters(), std::set<int>());
+    EXPECT_EQ(logic(1).doubt(), hears_desk ? Doubt::kBehind : Doubt::kDeskMissing);
+  }
+  run(5s, {0, 1, 2, 3});
+  EXPECT_TRUE(on_time(1) && has(1, take));
 }
 
 TEST_F(Moves, AnEraStartsFromWhatItsRoutersHoldAndEndsTheLastOne) {

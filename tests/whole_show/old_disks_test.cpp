@@ -3,6 +3,7 @@
 
 #include "node/seatings.h"
 #include "router/production/isolation.h"
+#include "router/router.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -287,6 +288,31 @@ TEST_F(OldDisks, OfAllThreeNeedOneOrder) {
   EXPECT_THAT(forks(kRouters), IsEmpty());
   restart(studio);
   expect_on_air("v1/cam4", "");
+}
+
+TEST_F(OldDisks, OfAllThreeLeaveTheLogInDoubtThoughTheyKnowNothingOfTheRunThatTheyMissed) {
+  const auto stop_all = [&] {
+    for (const std::string& router : kRouters) {
+      dynamic_cast<Router&>(*machine_of(studio, router).node()).close();
+      machine_of(studio, router).pause();
+    }
+    studio.world.run_for(200ms);
+    stop(studio, kRouters);
+  };
+  stop_all();
+  snapshot(kRouters);
+  start(studio, kRouters);
+  studio.world.run_for(5s);
+  studio.shown(studio.press(Take{to(2)}).frame);
+  stop_all();
+  put_back(kRouters);
+  start(studio, kRouters);
+  order();
+  const Answer take = studio.press(Take{to(3)});
+  studio.shown(take.frame);
+  studio.world.run_for(5s);
+  EXPECT_FALSE(studio.as_run(0, 1000));
+  EXPECT_THAT(studio.as_run(take.frame, 1000), testing::Optional(testing::SizeIs(1)));
 }
 
 TEST_F(OldDisks, OfAllThreeAreFoundOutByADeskThatComesLate) {
