@@ -22,6 +22,20 @@ A known issue becomes a limit only with a proof: two runs that look alike to a n
 | A lamp blinks, or stays lit. | One twin gateway is cut off, or both are. A gateway that is killed with its guard sends nothing. | A cut-off gateway puts its lamps out. Lamps can time out. | `lamp_blinks_when_a_twin_is_cut_off`, `lamps_stay_lit_after_a_crash_in_a_container` |
 | Twin receivers' legs differ. | A silent twin is dead, or holds another encoder's picture. | Each heeds any disproof. | `TwinContent.OfTwoVersions*` |
 
+## Three proofs completed
+
+**Three routers wait only 1.5 s for a silent desk.** In one run the power fails, and a desk never returns. Pictures are promised within 4 s, even if one router's disk is empty or far behind.
+In the other, images are made of two routers' disks at that moment. The show goes on through that desk with the third router out, and then the images are put back and the desk is silent. The routers hold the same bytes, and hear the same packets.
+So they must start within 4 s in both, and the wait can only be what that leaves. A setting to wait for every desk would trade that promise for this case, and was not added. A copy made with `cp` is told by its marker, and is not such a run.
+
+**A claim that is undone loses no take to one disk.** [That entry](bug-power-cut-as-a-seat-changes-hands.md) was written before desks were witnesses. The take was answered with a stayer out, so it is in a desk's note.
+With the other stayer absent, the start is one on two seats, so it waits for every desk, and then for the take. `HandoversWithADesk.*` shows both waits, and passed with no change to the code.
+With that stayer empty instead, two disks are bad, and a desk that is heard still stops the start. A silent one is the case above.
+
+**A rehearsal's store at an upgrade from 3.0.0.** Those stores name no show. One that has only other productions is byte for byte that of a router whose productions have moved, and whose log must be kept.
+For the same production, the routers do wait, and the alarm says to empty the rehearsal's store. An order is then the supervisor's word that none was a rehearsal's, which nothing on the disks can contradict.
+A list of each store's dates would help that person, but could change no verdict, and was not built.
+
 ## Proofs that did not hold
 
 These were proposed as limits, and stay in the [known issues](../docs/known-issues.md), since a design could mend them.

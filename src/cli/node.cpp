@@ -158,6 +158,7 @@ Step run_desk(NodeShow& show, const Platform& platform, const OpenProcess& open)
   Desk desk(process->setup(show.records()));
   const TokenKeeper tokens(desk, desk.tokens());
   RecordFolder records(process->config().store / "records");
+  records.keep_files();
   claim_for_show(records, show.version().show);
   desk.log_witness().keep_in(records);
   Historian historian(desk, show.follows_crash(), show.home().folder());

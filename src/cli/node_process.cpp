@@ -132,6 +132,7 @@ NodeShow::Step NodeProcess::serve(Node& node) {
   constexpr timespec kBetweenLooks{.tv_sec = 1};
   const MonoTime started = platform().now();
   show_.note_started();
+  show_.records().keep_files();
   spdlog::info("{} has started", config_.name);
   tell_up();
   ask_catalogue(node);

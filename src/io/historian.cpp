@@ -111,7 +111,7 @@ void Historian::follow(const Look& look) {
   worst_losses_.publish(history_.worst_losses());
   for (Fact& fact : witness_.follow(look.now, look.time, *show_, look.status)) facts_.add(std::move(fact));
   if (pulse_) note_pulse(look);
-  if (look.time.locked) follow_leaps(look);
+  if (look.time.locked || !show_->nodes.at(self_.id).timekeeper) follow_leaps(look);
   if (look.time.locked) facts_.expire(look.time.show(look.now));
   for (const auto& [reader, page] : sync_.poll()) send(reader, Topic::kFacts, encode(page));
   if (self_.role == Role::kDesk)

@@ -60,11 +60,17 @@ RecordFolder::RecordFolder(fs::path folder) : folder_(std::move(folder)) {
     if (const auto sealed = file.extension() == kEnding ? read_sealed(file) : std::nullopt)
       records_.put(sealed->name, sealed->value);
   }
-  for (const std::string& name : records_.names("")) watch(name);
+}
+
+void RecordFolder::keep_files() {
+  if (keeps_files_.exchange(true)) return;
+  saver_.save("The list of records", [this] {
+    for (const std::string& name : names("")) watch(name);
+  });
 }
 
 void RecordFolder::watch(const std::string& name) {
-  saver_.watch(file_of(folder_, name), [this, name] { save_again(name); });
+  if (keeps_files_) saver_.watch(file_of(folder_, name), [this, name] { save_again(name); });
 }
 
 void RecordFolder::save_again(const std::string& name) {

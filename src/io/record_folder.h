@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <filesystem>
 #include <mutex>
@@ -11,7 +12,6 @@ namespace framelock {
 
 /// Records as a file each, for what seldom changes. Unlike a router's store it takes no room in advance, and
 /// a disk that is full, hung or read-only keeps no node from running. A damaged record counts as missing.
-/// A file that is lost (io/kept_file.h) is written again.
 class RecordFolder final : public Records {
  public:
   /// The folder is made by the first save.
@@ -26,6 +26,9 @@ class RecordFolder final : public Records {
   std::vector<std::string> names(std::string_view prefix) const override;
   void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;
 
+  /// From now on, a file that is lost (io/kept_file.h) is written again. Only the process that runs the node
+  /// may call it, since another's records would be stale.
+  void keep_files();
   /// Saves that are under way go on, but their `done` is never called. For a node that ends before they do.
   void forget_callers();
 
@@ -48,6 +51,7 @@ class RecordFolder final : public Records {
   mutable std::mutex mutex_;
   RecordTable records_;
   std::deque<Waiting> waiting_;
+  std::atomic<bool> keeps_files_ = false;
   PatientSaver saver_;
 };
 

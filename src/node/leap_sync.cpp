@@ -9,7 +9,6 @@ namespace {
 
 /// Hosts take a leap second a little apart, and their reports are a little old.
 constexpr Duration kSettlingTime = 5s;
-constexpr int kLooksBetweenQuestions = 5;
 constexpr std::size_t kMostLeaps = 100;
 
 bool is_sound(const Leap& leap) {
@@ -48,7 +47,7 @@ std::vector<Id> LeapSync::follow(const Show& show, ShowTime now, const HostUtc& 
     reports_[self_] = *own_;
     vote(now);
   }
-  return is_timekeeper || --looks_until_asking_ <= 0 ? others : std::vector<Id>();
+  return others;
 }
 
 void LeapSync::vote(ShowTime now) {
@@ -70,8 +69,9 @@ void LeapSync::vote(ShowTime now) {
     const bool was_announced = coming_ && coming_->figure == *agreed && coming_->at < now + kSettlingTime;
     add({{so_far.empty() ? ShowTime() : was_announced ? coming_->at : now, *agreed}});
     coming_.reset();
-  } else if (const auto coming = majority_of(announced, timekeepers_.size());
-             coming && !(coming_ && std::chrono::abs(coming_->at - now) < kSettlingTime)) {
+  }
+  if (const auto coming = majority_of(announced, timekeepers_.size());
+      coming && !(coming_ && std::chrono::abs(coming_->at - now) < kSettlingTime)) {
     coming_ = *coming;
   }
 }
@@ -103,7 +103,6 @@ void LeapSync::hear(Id timekeeper, const LeapReport& report) {
     return;
   reports_[timekeeper] = {report.at, report.host, {}, report.coming};
   add(report.past);
-  if (!report.past.empty()) looks_until_asking_ = kLooksBetweenQuestions;
   if (std::ranges::count(timekeepers_, self_) > 0) return vote(own_->at);
   // One that has just started knows of none.
   coming_.reset();
@@ -114,7 +113,12 @@ void LeapSync::hear(Id timekeeper, const LeapReport& report) {
 
 Leaps LeapSync::leaps() const {
   Leaps all = past_;
-  if (coming_ && !all.empty()) all.emplace(coming_->at, coming_->figure);
+  std::optional<Leap> coming = coming_;
+  if (all.empty() && own_) {
+    all[ShowTime()] = own_->host.figure;
+    coming = own_->host.announced;
+  }
+  if (coming) all.emplace(coming->at, coming->figure);
   return all;
 }
 

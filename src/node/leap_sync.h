@@ -26,12 +26,13 @@ class LeapSync {
 
   LeapSync(Id self, Records& records);
 
-  /// Call it about once a second, while the node has show time. Returns the timekeepers to ask.
+  /// Call it about once a second, and at a timekeeper only while it has show time. Returns the timekeepers to
+  /// ask.
   std::vector<Id> follow(const Show& show, ShowTime now, const HostUtc& host);
   /// Empty until `follow` has been called.
   std::optional<LeapReport> report() const;
   void hear(Id timekeeper, const LeapReport& report);
-  /// With one that is coming. Empty until the timekeepers have agreed.
+  /// With one that is coming. Until the timekeepers have agreed, they are the host's own.
   Leaps leaps() const;
   /// Why the host's own figure is not the show's, or nothing.
   std::string trouble() const;
@@ -47,7 +48,6 @@ class LeapSync {
   Leaps past_;
   std::optional<Leap> coming_;
   std::map<Id, LeapReport> reports_;
-  int looks_until_asking_ = 0;
 };
 
 }  // namespace framelock

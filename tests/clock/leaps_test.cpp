@@ -80,7 +80,7 @@ TEST_F(LeapSeconds, ThatAreAnnouncedMoveNoBookingAndChangeNoTimecode) {
        {std::pair(Leap{kLeapAt, 38s}, kLeapAt + 6s), {Leap{kLeapAt + 24h, 37s}, kLeapAt + 24h + 5s}}) {
     now = leap.at - 1min;
     set_hosts({machines[0].host.figure, leap});
-    run_for(10s);
+    run_for(2s);
     const ShowTime earlier = now;
     const std::string label = label_at_desk(earlier);
     EXPECT_EQ(Rate{}.capture(frame_labelled_next({}, "00:00:05:00", Rate{}.frame_at(now))), labelled);

@@ -198,6 +198,8 @@ TEST(RecordFolder, WritesAgainWhatIsLost) {
   const fs::path path = scratch / "records";
   RecordFolder(path).put("read", Buffer{1}, {});
   RecordFolder folder(path);
+  folder.keep_files();
+  ASSERT_TRUE(folder.wait(1min));
   await([&](auto done) { folder.put("written", Buffer{1}, done); });
   const Backup backup(path);
   await([&](auto done) { folder.put("written", Buffer{2}, done); });

@@ -303,13 +303,14 @@ TEST_F(OldDisks, OfAllThreeLeaveTheLogInDoubtThoughTheyKnowNothingOfTheRunThatTh
   snapshot(kRouters);
   start(studio, kRouters);
   studio.world.run_for(5s);
-  studio.shown(studio.press(Take{to(2)}).frame);
+  ASSERT_EQ(studio.shown(press_in_b(Take{to(2)}).frame), "v1/cam2");
   stop_all();
   put_back(kRouters);
   start(studio, kRouters);
+  expect_wait("A desk has answered commands");
   order();
-  const Answer take = studio.press(Take{to(3)});
-  studio.shown(take.frame);
+  const Answer take = press_in_b(Take{to(3)});
+  ASSERT_EQ(studio.shown(take.frame), "v1/cam3");
   studio.world.run_for(5s);
   EXPECT_FALSE(studio.as_run(0, 1000));
   EXPECT_THAT(studio.as_run(take.frame, 1000), testing::Optional(testing::SizeIs(1)));
@@ -450,7 +451,29 @@ TEST_F(OldDisks, AreFearedByARouterThatRanOnWithoutItsPartner) {
   stop(studio, {"a/r3", "b/desk"});
   studio.cluster.disk(id_of("a/r2")).has_boot_note = true;
   restart(studio, {"a/r2"});
-  expect_wait("without b/desk");
+  studio.world.run_for(10s);
+  EXPECT_FALSE(studio.view().live);
+  EXPECT_THAT(alarms(studio, "a/r1", "start_needs_order"), HasSubstr("without b/desk"));
+}
+
+TEST_F(OldDisks, KnownBugAMachineThatWasSavedWhileItWasAloneIsFeared) {
+  cut_apart({"a/r3"}, all_but({"a/r3"}));
+  studio.world.run_for(2s);
+  machine_of(studio, "a/r2").pause();
+  studio.world.run_for(200ms);
+  snapshot({"a/r1"});
+  cut_apart({"a/r2"}, all_but({"a/r2"}));
+  studio.world.run_for(3s);
+  work_in_b();
+  stop(studio, {"a/r1", "a/r3", "b/desk"});
+  put_back({"a/r1"});
+  studio.cluster.disk(id_of("a/r1")).has_boot_note = true;
+  studio.world.tap = nullptr;
+  machine_of(studio, "a/r2").resume();
+  start(studio, {"a/r1"});
+  studio.world.run_for(10s);
+  const std::string shown = studio.shown(studio.leaving_in(200ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(shown, "v1/cam4"), "v1/cam4");
 }
 
 TEST_F(OldDisks, KnownBugTwoRoutersStartAfterAPowerCutThoughEveryDeskIsDead) {
