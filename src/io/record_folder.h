@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <filesystem>
 #include <mutex>
@@ -25,6 +26,9 @@ class RecordFolder final : public Records {
   std::vector<std::string> names(std::string_view prefix) const override;
   void put(std::string name, std::optional<Buffer> value, std::function<void()> done) override;
 
+  /// From now on, a file that is lost (io/kept_file.h) is written again. Only the process that runs the node
+  /// may call it, since another's records would be stale.
+  void keep_files();
   /// Saves that are under way go on, but their `done` is never called. For a node that ends before they do.
   void forget_callers();
 
@@ -40,11 +44,14 @@ class RecordFolder final : public Records {
   };
 
   void save_waiting();
+  void watch(const std::string& name);
+  void save_again(const std::string& name);
 
   std::filesystem::path folder_;
   mutable std::mutex mutex_;
   RecordTable records_;
   std::deque<Waiting> waiting_;
+  std::atomic<bool> keeps_files_ = false;
   PatientSaver saver_;
 };
 

@@ -41,6 +41,7 @@ Holders::Holders(std::filesystem::path file) : file_(std::move(file)) {
     holder.addresses.insert(*from);
     if (leg_at != std::string::npos) holder.legs[*from] = text[leg_at + 1] == '1' ? 1 : 0;
   }
+  if (!holders_.empty()) saver_.watch(file_, [this] { save_soon(); });
 }
 
 HoldersPorts Holders::of(Id flow, const RtpInput& input, std::uint64_t life) const {
@@ -56,7 +57,7 @@ void Holders::follow(const Show& show) {
   const std::scoped_lock lock(mutex_);
   if (std::erase_if(holders_, [&](const auto& entry) { return !show.flows.contains(entry.first); }) > 0 &&
       !file_.empty())
-    saver_.save("Which senders hold the inputs", [this] { save(); });
+    save_soon();
 }
 
 void Holders::note(Id flow, const RtpInput& input, const HoldersPorts& holder, std::uint64_t life) {
@@ -65,10 +66,14 @@ void Holders::note(Id flow, const RtpInput& input, const HoldersPorts& holder, s
   const bool has_changed =
       holder.addresses.empty() ? holders_.erase(flow) > 0 : std::exchange(holders_[flow], noted) != noted;
   if (!has_changed || file_.empty()) return;
+  save_soon();
+}
+
+void Holders::save_soon() {
   saver_.save("Which senders hold the inputs", [this] { save(); });
 }
 
-void Holders::save() const {
+void Holders::save() {
   std::string text;
   {
     const std::scoped_lock lock(mutex_);
@@ -82,6 +87,7 @@ void Holders::save() const {
     }
   }
   write_private_file(file_, text);
+  saver_.watch(file_, [this] { save_soon(); });
 }
 
 }  // namespace framelock::rtp

@@ -30,7 +30,8 @@ class Holders {
   void follow(const Show& show);
 
  private:
-  void save() const;
+  void save_soon();
+  void save();
 
   const std::filesystem::path file_;
   mutable std::mutex mutex_;

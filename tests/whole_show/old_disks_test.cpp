@@ -3,6 +3,7 @@
 
 #include "node/seatings.h"
 #include "router/production/isolation.h"
+#include "router/router.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -289,6 +290,32 @@ TEST_F(OldDisks, OfAllThreeNeedOneOrder) {
   expect_on_air("v1/cam4", "");
 }
 
+TEST_F(OldDisks, OfAllThreeLeaveTheLogInDoubtThoughTheyKnowNothingOfTheRunThatTheyMissed) {
+  const auto stop_all = [&] {
+    for (const std::string& router : kRouters) {
+      dynamic_cast<Router&>(*machine_of(studio, router).node()).close();
+      machine_of(studio, router).pause();
+    }
+    studio.world.run_for(200ms);
+    stop(studio, kRouters);
+  };
+  stop_all();
+  snapshot(kRouters);
+  start(studio, kRouters);
+  studio.world.run_for(5s);
+  ASSERT_EQ(studio.shown(press_in_b(Take{to(2)}).frame), "v1/cam2");
+  stop_all();
+  put_back(kRouters);
+  start(studio, kRouters);
+  expect_wait("A desk has answered commands");
+  order();
+  const Answer take = press_in_b(Take{to(3)});
+  ASSERT_EQ(studio.shown(take.frame), "v1/cam3");
+  studio.world.run_for(5s);
+  EXPECT_FALSE(studio.as_run(0, 1000));
+  EXPECT_THAT(studio.as_run(take.frame, 1000), testing::Optional(testing::SizeIs(1)));
+}
+
 TEST_F(OldDisks, OfAllThreeAreFoundOutByADeskThatComesLate) {
   roll_back_all();
   stop(studio, {"b/desk"});
@@ -394,15 +421,59 @@ TEST_F(OldDisks, AreNotFearedByARouterThatOutlastedTheThirdIfNoDeskCouldGiveAnOr
 TEST_F(OldDisks, AreNotFearedByTwoRoutersThatProveTheirsThoughADeskIsLost) {
   stop(studio, {"a/r3", "b/desk"});
   ASSERT_EQ(studio.press(Take{to(2)}).result, Result::kAck);
-  for (const Names& routers : {Names{"a/r1"}, Names{"a/r1", "a/r2"}}) {
-    studio.cluster.disk(id_of(routers.back())).has_boot_note = true;
-    restart(studio, routers);
+  for (const std::string router : {"a/r1", "a/r2"}) {
+    studio.world.run_for(2s);
+    studio.cluster.disk(id_of(router)).has_boot_note = true;
+    restart(studio, {router});
     studio.world.run_for(3s);
     EXPECT_EQ(studio.shown(studio.leaving_in(200ms)), "v1/cam2");
   }
   studio.cluster.disk(id_of("a/r1")).has_boot_note = false;
   restart(studio, {"a/r1"});
   expect_wait("without b/desk");
+}
+
+TEST_F(OldDisks, OfAMachineThatIsPutBackWithItsMemoryStartNothingWithoutTheDesk) {
+  roll_back_one();
+  stop(studio, {"b/desk"});
+  for (const std::string& router : kRouters) studio.cluster.disk(id_of(router)).has_boot_note = true;
+  restart(studio, {"a/r1", "a/r2"});
+  expect_wait("without b/desk");
+  restart(studio, {"a/r3", "b/desk"});
+  studio.world.run_for(8s);
+  expect_work_kept();
+}
+
+/// The snapshot of a/r1 could be of any moment before it was cut off from a/r3, and goes on from there.
+TEST_F(OldDisks, AreFearedByARouterThatRanOnWithoutItsPartner) {
+  stop(studio, {"a/r2"});
+  studio.world.run_for(1s);
+  stop(studio, {"a/r3", "b/desk"});
+  studio.cluster.disk(id_of("a/r2")).has_boot_note = true;
+  restart(studio, {"a/r2"});
+  studio.world.run_for(10s);
+  EXPECT_FALSE(studio.view().live);
+  EXPECT_THAT(alarms(studio, "a/r1", "start_needs_order"), HasSubstr("without b/desk"));
+}
+
+TEST_F(OldDisks, KnownBugAMachineThatWasSavedWhileItWasAloneIsFeared) {
+  cut_apart({"a/r3"}, all_but({"a/r3"}));
+  studio.world.run_for(2s);
+  machine_of(studio, "a/r2").pause();
+  studio.world.run_for(200ms);
+  snapshot({"a/r1"});
+  cut_apart({"a/r2"}, all_but({"a/r2"}));
+  studio.world.run_for(3s);
+  work_in_b();
+  stop(studio, {"a/r1", "a/r3", "b/desk"});
+  put_back({"a/r1"});
+  studio.cluster.disk(id_of("a/r1")).has_boot_note = true;
+  studio.world.tap = nullptr;
+  machine_of(studio, "a/r2").resume();
+  start(studio, {"a/r1"});
+  studio.world.run_for(10s);
+  const std::string shown = studio.shown(studio.leaving_in(200ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(shown, "v1/cam4"), "v1/cam4");
 }
 
 TEST_F(OldDisks, KnownBugTwoRoutersStartAfterAPowerCutThoughEveryDeskIsDead) {
