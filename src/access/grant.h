@@ -24,6 +24,7 @@ struct Grant {
   /// next production of each name, and for none after that.
   std::map<std::string, std::uint32_t> endings;
   bool may_be_undated = false;  ///< Its commands need no date, even from another machine.
+  std::uint64_t series = 0;     ///< Show::token_series when it was issued, if it names a production.
 
   bool has_expired(std::time_t now) const { return expires && now >= *expires; }
   bool may_cut(const std::string& production) const { return covers(productions, production); }
@@ -37,6 +38,14 @@ struct Grant {
     std::set<std::string> all(productions.begin(), productions.end());
     all.insert(watches.begin(), watches.end());
     return all;
+  }
+  /// An earlier release saves a token without the members that it does not know. And a token that has no end
+  /// may be given one.
+  void fill_gaps_from(const Grant& other) {
+    if (!expires) expires = other.expires;
+    if (endings.empty()) endings = other.endings;
+    if (series == 0) series = other.series;
+    may_be_undated |= other.may_be_undated;
   }
   bool operator==(const Grant&) const = default;
 
@@ -66,10 +75,9 @@ struct TokenTable {
       if (withdrawn.contains(hash)) continue;
       Grant& known = grants.emplace(hash, grant).first->second;
       if (known == grant) continue;
-      // A token that has no end may be given one.
       Grant heard = grant;
-      if (!heard.expires) heard.expires = known.expires;
-      if (!known.expires) known.expires = heard.expires;
+      heard.fill_gaps_from(known);
+      known.fill_gaps_from(heard);
       // Otherwise only an edit by hand gives one token two grants, and nothing says which was meant.
       if (known != heard) withdraw(hash);
     }

@@ -1,30 +1,65 @@
 #include "access/grant_in_show.h"
 
+#include "show/pins.h"
 #include "show/show.h"
 
 namespace framelock {
+namespace {
 
-void bind_to_productions(Grant& grant, const std::map<Id, std::uint32_t>& endings) {
+/// More than any show has, and still small enough to number an era.
+constexpr std::uint64_t kNotYetAdded = std::numeric_limits<std::uint32_t>::max();
+
+template <class Map>
+typename Map::mapped_type count_of(const Map& counts, const typename Map::key_type& key) {
+  const auto* count = lookup(counts, key);
+  return count != nullptr ? *count : 0;
+}
+
+}  // namespace
+
+void bind_to_productions(Grant& grant, const Pins& in_force) {
   for (const auto* names : {&grant.productions, &grant.watches}) {
     for (const std::string& name : *names) {
-      if (const std::uint32_t* ended = lookup(endings, id_of(name))) grant.endings[name] = *ended;
+      if (name == kEveryProduction) continue;
+      if (const std::uint32_t ended = endings_before(in_force, id_of(name)); ended > 0)
+        grant.endings[name] = ended;
+      grant.series = in_force.token_series;
     }
   }
 }
 
 Grant grant_in(const Show& show, Grant grant) {
   const auto is_anothers = [&](const std::string& name) {
-    const std::uint32_t* ended = lookup(show.endings, id_of(name));
-    if (ended == nullptr || name == kEveryProduction) return false;
-    const std::uint32_t* own = lookup(grant.endings, name);
-    const std::uint32_t before_the_latest = show.productions.contains(id_of(name)) ? *ended : *ended - 1;
-    if (before_the_latest <= (own != nullptr ? *own : 0)) return false;
+    const std::uint32_t next_to_come = show.productions.contains(id_of(name)) ? 0 : 1;
+    const bool is_latest =
+        count_of(grant.endings, name) + next_to_come >= count_of(show.endings, id_of(name));
+    if (name == kEveryProduction || (grant.series == show.token_series && is_latest)) return false;
     grant.endings.try_emplace(name);
     return true;
   };
   std::erase_if(grant.productions, is_anothers);
   std::erase_if(grant.watches, is_anothers);
   return grant;
+}
+
+bool has_lost_all(const Show& show, const Grant& issued) {
+  return !issued.sights().empty() && grant_in(show, issued).sights().empty();
+}
+
+std::map<std::string, std::uint64_t> least_additions(const Show& show, const Grant& grant) {
+  std::map<std::string, std::uint64_t> least;
+  for (const std::string& name : grant.sights()) {
+    const std::uint32_t own = count_of(grant.endings, name);
+    if (own == 0) continue;
+    if (const Production* production = lookup(show.productions, id_of(name))) {
+      if (show.endings.contains(production->id)) least[name] = production->added;
+    } else if (own < count_of(show.endings, id_of(name))) {
+      least[name] = count_of(show.last_added, id_of(name));
+    } else {
+      least[name] = kNotYetAdded;
+    }
+  }
+  return least;
 }
 
 }  // namespace framelock

@@ -44,6 +44,7 @@ nlohmann::json entries_of(const KnownTokens& tokens) {
     if (grant.expires) list.back()["expires"] = *grant.expires;
     if (!grant.endings.empty()) list.back()["endings"] = grant.endings;
     if (grant.may_be_undated) list.back()["undated"] = true;
+    if (grant.series != 0) list.back()["series"] = std::to_string(grant.series);
   }
   for (const std::string& hash : tokens.shared.withdrawn)
     list.push_back({{"sha256", hash}, {"withdrawn", true}});
@@ -173,6 +174,7 @@ KnownTokens parse_tokens(std::string_view text) {
     if (entry.contains("expires")) grant.expires = entry.at("expires").get<std::int64_t>();
     if (entry.contains("endings")) entry.at("endings").get_to(grant.endings);
     grant.may_be_undated = entry.value("undated", false);
+    grant.series = std::stoull(entry.value("series", "0"));
     if (entry.contains("watches")) {
       entry.at("watches").get_to(grant.watches);
       tokens.shared.merge({{{hash, std::move(grant)}}});

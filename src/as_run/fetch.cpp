@@ -24,6 +24,7 @@ AsRunFetch::AsRunFetch(Node& node, MonoTime now, const AsRunRequest& request, De
     : node_(node),
       query_(request.query),
       partial_(request.partial),
+      least_eras_(request.least_eras),
       knowledge_(std::move(knowledge)),
       began_(node.timebase().locked ? std::optional(node.timebase().show(now)) : std::nullopt),
       result_{.silent = request.silent} {
@@ -50,6 +51,7 @@ void AsRunFetch::on_answer(MonoTime now, Id router, std::uint64_t number, AsRunA
   if (answer.index) {
     for (const auto& [id, volume] : answer.index->volumes) {
       if (volume.head.wind_back) wind_backs_.emplace_back(id, *volume.head.wind_back);
+      eras_[id] = std::max(eras_[id], volume.head.era);
     }
     indexes_[router] = *std::move(answer.index);
     reader->edition = answer.edition;
@@ -112,6 +114,12 @@ bool AsRunFetch::is_misfiled(const AsRun& row) const {
   });
 }
 
+bool AsRunFetch::is_of_a_namesake(const AsRun& row) const {
+  const std::uint64_t* least = lookup(least_eras_, row.production.name);
+  const std::uint64_t* era = lookup(eras_, row.volume);
+  return least != nullptr && (era == nullptr || *era < *least);
+}
+
 AsRunFetch::Reach AsRunFetch::merge() {
   const auto slowest = std::ranges::min_element(readers_, [&](const auto& one, const auto& other) {
     return is_behind(one.second.reached, other.second.reached);
@@ -119,7 +127,7 @@ AsRunFetch::Reach AsRunFetch::merge() {
   while (!unmerged_.empty() && !result_.more) {
     const auto next = query_.newest_first ? std::prev(unmerged_.end()) : unmerged_.begin();
     if (slowest != readers_.end() && is_behind(slowest->second.reached, next->first)) break;
-    if (is_misfiled(next->second)) {
+    if (is_misfiled(next->second) || is_of_a_namesake(next->second)) {
       unmerged_.erase(next);
       continue;
     }

@@ -41,6 +41,7 @@ class AsRunFetch {
   void give_up_on_silent_routers(MonoTime now);
   void give_up_on(Id router);
   bool is_misfiled(const AsRun& row) const;
+  bool is_of_a_namesake(const AsRun& row) const;
   /// Moves to the result what no router can still add to, and returns how far that is.
   Reach merge();
   void ask(MonoTime now, const Reach& merged_to);
@@ -48,6 +49,8 @@ class AsRunFetch {
   Node& node_;
   AsRunQuery query_;
   bool partial_;
+  std::map<std::string, std::uint64_t> least_eras_;
+  std::map<VolumeId, std::uint64_t> eras_;
   DeskKnowledge knowledge_;
   std::optional<ShowTime> began_;     ///< If the desk had show time.
   std::optional<ShowTime> answered_;  ///< The latest time at which a router answered.

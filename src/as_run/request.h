@@ -10,6 +10,8 @@ struct AsRunRequest {
   AsRunQuery query;      ///< Its `most` may be any number.
   std::set<Id> silent;   ///< Routers that are not to be waited for again.
   bool partial = false;  ///< Whether a production whose routers are all silent may be left out.
+  /// By production. Rows of earlier eras are those of an earlier production of its name, and are left out.
+  std::map<std::string, std::uint64_t> least_eras;
 };
 
 struct AsRunResult {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <pwd.h>
 
+#include <random>
 #include <thread>
 
 #include "catalogue/era.h"
@@ -19,6 +20,7 @@
 #include "show/change.h"
 #include "show/difference.h"
 #include "show/show_file.h"
+#include "show/succession.h"
 #include "show/version_mark.h"
 #include "wire/codec.h"
 
@@ -152,7 +154,8 @@ void found_another(const ApplyOptions& options, const Show& show, const ShowKey&
   fmt::print(
       "Show {} has been founded already. --new makes this folder that of another show, which begins with no "
       "cuts, "
-      "bookings, locks or log. Every node then needs a new bundle.\n",
+      "bookings, locks or log. Every node then needs a new bundle, and every token that names a production "
+      "ends.\n",
       to_string(key.id));
   if (options.is_dry_run) return;
   if (!options.is_sure) {
@@ -243,30 +246,92 @@ std::vector<std::string> nodes_with_new_own_settings(const Change& change,
   return names;
 }
 
-/// The desk's version. If the desk and the routers have lost theirs, an order goes by the folder's last.
-Version version_to_follow(const ApplyOptions& options, const DeskClient& desk, const Show& show,
-                          const ShowKey& key) try {
-  Version version = fetch_version(desk);
-  if (!options.is_dry_run) note_version(show.secrets, version);
-  return version;
+/// Empty if the desk and the routers have lost theirs.
+std::optional<Version> version_at_desk(const DeskClient& desk) try {
+  return fetch_version(desk);
 } catch (const InputError&) {
-  if (!options.is_order || !has_no_version(desk)) throw;
-  const std::optional<Version> last = last_known_version(options.file, show);
-  Version version = last ? *last : provisional_version(options.file, key.identity());
-  version.number = highest_version(desk, std::max<std::uint64_t>(version.number, 1));
+  if (!has_no_version(desk)) throw;
+  return std::nullopt;
+}
+
+/// For an order at a desk that has no version. With no note either, its number is zero.
+Version version_in_folder(const std::filesystem::path& file, const DeskClient& desk, const Show& show,
+                          const ShowKey& key) {
+  const std::optional<Version> last = last_known_version(file, show);
+  Version version = last ? *last : provisional_version(file, key.identity());
   restore_additions(desk, show, version.file.pins);
   check_stills(show, nullptr);
   fmt::print("The desk has no version of the show, so this goes by what the folder knows.\n");
   return version;
 }
 
+/// A catalogue that runs on disks which were rolled back would make the next version of an old one.
+void refuse_if_rolled_back(const DeskClient& desk, std::uint64_t noted) {
+  const MonoTime deadline = real_platform().now() + kSpreadPatience;
+  do {
+    const auto [version, is_confirmed] = fetch_and_confirm_version(desk);
+    if (version.number >= noted || !is_confirmed) return;
+    std::this_thread::sleep_for(300ms);
+  } while (real_platform().now() < deadline);
+  refuse({fmt::format("this folder knows version {}, which this desk and its routers lack", noted)},
+         "If they have lost it, --force --start-catalogue carries on from it.\n");
+}
+
+/// An order that must do without the newest version ends the tokens that this may have ended. Returns what to
+/// say of that.
+std::vector<std::string> do_without_lost_version(const DeskClient& desk, Version& known) {
+  const std::optional<LostVersion> lost = find_lost_version(desk, known);
+  if (!lost && known.number > 0) return {};
+  const std::string newest =
+      lost ? fmt::format("version {}, which {} has", lost->number, lost->holder) : "any version";
+  std::vector<std::string> lines{
+      fmt::format("does without {}, so check the panels' numbers afterwards", newest)};
+  if (lost && !lost->has_other_endings) return lines;
+  std::random_device random;
+  known.file.pins.token_series = std::uniform_int_distribution<std::uint64_t>(1)(random);
+  lines.emplace_back(
+      "ends every token that names a production, since its name may have gone to another team");
+  return lines;
+}
+
+/// What a file is to follow, and what that leaves without routers.
+struct Footing {
+  Version version;
+  Stranding stranding;
+  std::vector<std::string> losses;
+};
+
+/// It makes the change an order, if that is forced and needed.
+Footing find_footing(ApplyOptions& options, const DeskClient& desk, const Show& show, const ShowKey& key) {
+  const auto stand_on = [&](Version version) {
+    const ShowFile next = pack_show_without_stills(options.file, &version.file);
+    return Footing{std::move(version), find_stranding(desk, *read_show({.file = next}, {options.file}))};
+  };
+  const std::optional<Version> at_desk = options.is_order ? version_at_desk(desk) : fetch_version(desk);
+  if (at_desk && !options.is_dry_run) note_version(show.secrets, *at_desk);
+  Footing footing = stand_on(at_desk ? *at_desk : version_in_folder(options.file, desk, show, key));
+  options.is_order |= options.force && footing.stranding.catalogue;
+  if (const auto noted = last_known_version(options.file, show);
+      at_desk && noted && noted->number > at_desk->number) {
+    if (options.is_order) {
+      footing = stand_on(may_start_catalogue(desk, *noted) ? newest_of(*at_desk, noted)
+                                                           : taken_back(*at_desk, noted));
+    } else if (!footing.stranding.catalogue) {
+      refuse_if_rolled_back(desk, noted->number);
+    }
+  }
+  if (options.is_order) footing.losses = do_without_lost_version(desk, footing.version);
+  if (!at_desk)
+    footing.version.number = highest_version(desk, std::max<std::uint64_t>(footing.version.number, 1));
+  return footing;
+}
+
 void change(ApplyOptions options, const DeskClient& desk, const Show& show, const ShowKey& key) {
-  Version in_force = version_to_follow(options, desk, show, key);
+  Footing footing = find_footing(options, desk, show, key);
+  Version& in_force = footing.version;
+  Stranding& stranding = footing.stranding;
   const std::uint64_t from = in_force.number;
-  Stranding stranding = find_stranding(
-      desk, *read_show({.file = pack_show_without_stills(options.file, &in_force.file)}, {options.file}));
   const bool leaves_dead_hub = stranding.catalogue && !stranding.productions.empty();
-  options.is_order |= options.force && stranding.catalogue;
   if (in_force.proposed && !options.is_order)
     refuse({"another file is being applied"}, "Try again in a few seconds.\n");
   if (options.is_order) in_force.number = version_to_outrank(desk, from);
@@ -302,7 +367,9 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
   std::vector<std::string> lines = describe_difference(in_force.file, *next.from, next.file, *next.to);
   std::ranges::copy(stranding.losses, std::back_inserter(lines));
   if (options.is_order && !stranding.catalogue)
-    lines.emplace_back("starts the catalogue again, and drops any version that this desk lacks");
+    lines.emplace_back(
+        "starts the catalogue again, and drops any version that this desk and this folder lack");
+  std::ranges::copy(footing.losses, std::back_inserter(lines));
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
   std::vector<std::string> restarts;
   for (const Id id : next.from->node_order) {
@@ -342,6 +409,9 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
   const json answer = post_file(desk, next.file);
   if (answer["result"] == "unknown" && stranding.catalogue && !options.is_order)
     fmt::print("--force gives the catalogue its order.\n");
+  // A refusal by a production takes two numbers: one proposes the file, and the next has the old one again.
+  if (answer["result"] == "refused" && answer["version"] == from + 2 && !options.is_order)
+    note_version(show.secrets, {key.id, from + 2, in_force.file});
   const std::uint64_t number = print_outcome(next.file, answer);
   for (const auto& [id, flow] : next.from->output_flows) {
     if (!next.to->output_flows.contains(id) && next.to->outputs.contains(flow.output))
@@ -382,18 +452,57 @@ bool is_taking_back(const DeskClient& desk, const std::string& production) try {
   return false;  // This is not the engineers' folder, or not their token.
 }
 
+/// Empty unless this is the engineers' folder.
+std::optional<Version> noted_version(const DeskClient& desk) try {
+  const ShowPtr show = load_show(desk.show_file());
+  return has_show_key(show->secrets) ? last_known_version(desk.show_file(), *show) : std::nullopt;
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
+/// Until then the desk may not know the production. It may restart for the version.
+void await_version_at_desk(const DeskClient& desk, std::uint64_t number) {
+  for (const MonoTime deadline = real_platform().now() + kSpreadPatience; real_platform().now() < deadline;) {
+    try {
+      if (json::parse(desk.get("/v1/status?metric=none").body).at("version").at("number") >= number) return;
+    } catch (const std::exception&) {  // It has yet to come back.
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 }  // namespace
 
 void order_catalogue_if_it_waits(const DeskClient& desk, const std::string& production) {
-  if (!does_catalogue_wait(desk) && !is_taking_back(desk, production)) return;
-  const ShowKey key = require_key(*load_show(desk.show_file()));
-  Version version = fetch_version(desk);
+  const bool is_superseded = is_taking_back(desk, production);
+  const bool is_blank = has_no_version(desk) && noted_version(desk);
+  if (!is_superseded && !is_blank && !does_catalogue_wait(desk)) return;
+  const ShowPtr show = load_show(desk.show_file());
+  const ShowKey key = require_key(*show);
+  const std::optional<Version> noted = noted_version(desk);
+  const std::optional<Version> at_desk = is_blank ? std::nullopt : std::optional(fetch_version(desk));
+  const bool takes_back = at_desk && is_superseded && !(noted && may_start_catalogue(desk, *noted));
+  Version version = !at_desk     ? noted.value()
+                    : takes_back ? taken_back(*at_desk, noted)
+                                 : newest_of(*at_desk, noted);
+  if (const std::optional<LostVersion> lost = find_lost_version(desk, version)) {
+    refuse({fmt::format("the catalogue needs an order too, and {} has version {}, which this desk and this "
+                        "folder lack",
+                        lost->holder, lost->number)},
+           "Give the order in the folder that last applied a file. If that is lost, `framelock apply FILE "
+           "--force --start-catalogue` does without it.\n");
+  }
+  if (!at_desk) restore_additions(desk, *show, version.file.pins);
   fmt::print(stderr, "The catalogue waits for an order too, so it is started first, on version {}.\n",
-             version.number);
+             takes_back ? at_desk->number : version.number);
   version.number = version_to_outrank(desk, version.number);
-  const json answer = post_file(desk, prepare_order(version, key, this_user(desk)));
+  const ShowFile order = prepare_order(version, key, this_user(desk));
+  const json answer = post_file(desk, order);
   // If its routers do not answer, the production does not start either, and that names them.
   if (answer["result"] == "refused") refuse(answer["objections"], "");
+  if (answer["result"] != "applied") return;
+  note_version(show->secrets, {key.id, answer["version"], order});
+  await_version_at_desk(desk, answer["version"]);
 }
 
 void add_apply(CLI::App& app) {

@@ -6,6 +6,7 @@
 
 #include "catalogue/era.h"
 #include "io/platform.h"
+#include "show/succession.h"
 
 namespace framelock {
 namespace {
@@ -15,18 +16,25 @@ using nlohmann::json;
 /// A number that is further ahead is false, and must not use up the catalogue's eras.
 constexpr std::uint64_t kMostForgottenOrders = 16;
 
+bool is_credible(std::uint64_t number, std::uint64_t known) {
+  return catalogue_era_of(number) <= catalogue_era_of(known) + kMostForgottenOrders;
+}
+
 struct NodeVersion {
   std::string role;
   std::uint64_t number = 0;
   bool has_other_file = false;  ///< Than a router has under that number.
+  std::optional<std::uint32_t> endings_hash;
 };
 
 /// By name, for the nodes that have told the desk.
 std::map<std::string, NodeVersion> versions_at(const DeskClient& desk) {
-  const json status = json::parse(desk.get("/v1/status?metric=show_version").body);
+  const json status = json::parse(desk.get("/v1/status?metric=show_endings_hash").body);
   std::map<std::string, NodeVersion> versions;
   for (const json& node : status["nodes"]) {
-    if (node["version"].is_number()) versions[node["name"]] = {node["role"], node["version"]};
+    if (!node["version"].is_number()) continue;
+    NodeVersion& version = versions[node["name"]] = {node["role"], node["version"]};
+    for (const json& metric : node["metrics"]) version.endings_hash = metric["value"].get<std::uint32_t>();
   }
   for (const json& alarm : status["alarms"]) {
     if (alarm["kind"] != "show_differs" || alarm["node"] == alarm["subject"]) continue;
@@ -100,10 +108,32 @@ bool has_no_version(const DeskClient& desk) {
 std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known) {
   std::uint64_t highest = known;
   for (const auto& [name, node] : versions_at(desk)) {
-    if (catalogue_era_of(node.number) <= catalogue_era_of(known) + kMostForgottenOrders)
-      highest = std::max(highest, node.number);
+    if (is_credible(node.number, known)) highest = std::max(highest, node.number);
   }
   return highest;
+}
+
+std::optional<LostVersion> find_lost_version(const DeskClient& desk, const Version& known) {
+  const std::uint32_t endings = hash_of_endings(known.file.pins.token_series, known.file.pins.endings);
+  std::optional<LostVersion> lost;
+  for (const auto& [name, node] : versions_at(desk)) {
+    if (node.number <= known.number || !is_credible(node.number, known.number)) continue;
+    if (node.role == "router")
+      return std::nullopt;  // That is on its way to the desk, and overtakes the order.
+    if (!lost || node.number > lost->number) lost = {name, node.number, node.endings_hash != endings};
+  }
+  return lost;
+}
+
+bool may_start_catalogue(const DeskClient& desk, const Version& version) {
+  const json status = json::parse(desk.get("/v1/status?metric=none").body);
+  const ShowPtr show = read_show(version, {desk.show_file()});
+  const auto answers = [&](Id router) {
+    return std::ranges::any_of(status["nodes"], [&](const json& node) {
+      return node["up"] == true && node["name"] == show->name_of(router);
+    });
+  };
+  return std::ranges::count_if(show->catalogue, answers) >= 2;
 }
 
 void restore_additions(const DeskClient& desk, const Show& show, Pins& pins) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/desk_client.h"
-#include "show/pins.h"
+#include "show/version.h"
 
 namespace framelock {
 
@@ -16,6 +16,16 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
 bool has_no_version(const DeskClient& desk);
 /// The highest that any node runs, and at least `known`.
 std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known);
+/// What gateways and receivers hold that is later than all that an order has to go by.
+struct LostVersion {
+  std::string holder;
+  std::uint64_t number = 0;
+  bool has_other_endings = false;  ///< It may have ended tokens that the order would let work.
+};
+/// Empty if no node that answers holds a later one than `known`.
+std::optional<LostVersion> find_lost_version(const DeskClient& desk, const Version& known);
+/// Whether two of that version's routers for the catalogue answer the desk.
+bool may_start_catalogue(const DeskClient& desk, const Version& version);
 /// Routers know from their stores which file added each production. This
 /// raises the pins to that.
 void restore_additions(const DeskClient& desk, const Show& show, Pins& pins);

@@ -7,6 +7,7 @@
 #include "access/token_file.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
+#include "setup/founding.h"
 #include "setup/home.h"
 #include "setup/last_version.h"
 #include "show/show_file.h"
@@ -21,10 +22,13 @@ struct TokenOptions {
   std::optional<double> days;
 };
 
-/// This machine's copy of the file may be stale. It is empty if the show has never run.
+/// This machine's copy of the file may be stale. If the show has never run, it has only a series of tokens.
 Version version_in_force(const TokenOptions& options, const Show& show) {
   if (auto last = last_known_version(options.show_file, show)) return *std::move(last);
-  return newest_version_here(options.show_file).value_or(Version{});
+  const Version here = newest_version_here(options.show_file).value_or(Version{});
+  const std::optional<ShowKey> key = has_show_key(show.secrets) ? read_show_key(show.secrets) : std::nullopt;
+  if (!key || key->id == here.show) return here;
+  return {.file = {.pins = {.token_series = first_token_series(show.secrets, key->id)}}};
 }
 
 void add(const TokenOptions& options) {
@@ -39,7 +43,7 @@ void add(const TokenOptions& options) {
         throw InputError(fmt::format("{}: {} has no production \"{}\"", option, options.show_file, name));
     }
   }
-  bind_to_productions(grant, in_force.endings);
+  bind_to_productions(grant, in_force);
   if (options.view_only) grant.watches = {kEveryProduction};
   // NaN is within any CLI::Range.
   if (options.days && std::isnan(*options.days)) throw InputError("--days: must be a number");
@@ -79,11 +83,11 @@ void list(const TokenOptions& options) {
   std::multimap<std::string, Grant> by_name;
   const ShowPtr show = show_in_use(options.show_file);
   const Version version = version_in_force(options, *show);
-  const ShowPtr in_force = version.file.pins.endings.empty() || why_unreadable(version, options.show_file)
-                               ? show
-                               : read_show(version, {options.show_file});
+  Show in_force =
+      why_unreadable(version, options.show_file) ? *show : *read_show(version, {options.show_file});
+  in_force.token_series = version.file.pins.token_series;
   for (const auto& [hash, grant] : read_tokens(*show).in_force())
-    by_name.emplace(grant.name, grant_in(*in_force, grant));
+    by_name.emplace(grant.name, grant_in(in_force, grant));
   for (const auto& [name, grant] : by_name) {
     std::vector<std::string> rights;
     if (!grant.productions.empty()) {

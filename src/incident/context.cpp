@@ -149,6 +149,9 @@ Context context_of(const Show& show, const NodeConfig& witness, const Fact& fact
             : serves(show, witness, production) && (node == nullptr || serves(show, *node, production)))
       context.productions.push_back(production.name);
   }
+  for (const std::string& name : context.productions) {
+    if (show.endings.contains(id_of(name))) context.additions[name] = show.productions.at(id_of(name)).added;
+  }
   if (trouble == Trouble::kNode && node != nullptr) describe_node(show, witness, *node, context);
   if (fact.kind == "leg_silent" || fact.kind == kOutputStarting)
     context.teams = {team_of(show, witness.with_twin())};

@@ -33,6 +33,8 @@ struct Context {
   std::vector<std::string> suspects;     ///< What may be behind it, the likeliest first.
   /// Of a router that holds no seat: the teams in which it could take one. Their standbys are the others.
   std::vector<Team> reserves;
+  /// Production::added, for those of `productions` whose names earlier ones may have had.
+  std::map<std::string, std::uint64_t> additions;
 };
 
 struct FactId {

@@ -16,18 +16,24 @@ constexpr Duration kJoiningTime = 10s;
 /// The start and the end of an outage are each known to about a second.
 constexpr Duration kEstimateError = 3s;
 
-bool has_any(const std::set<std::string>& wanted, const std::vector<std::string>& productions) {
-  return std::ranges::any_of(productions, [&](const std::string& name) { return wanted.contains(name); });
+/// Whether the query is for that one of the fact's productions.
+bool is_wanted(const IncidentQuery& query, const Fact& fact, const std::string& production) {
+  const std::uint64_t* least = lookup(query.least_additions, production);
+  const std::uint64_t* added = lookup(fact.context.additions, production);
+  return (!query.productions || query.productions->contains(production)) &&
+         (least == nullptr || (added != nullptr && *added >= *least));
 }
 
 /// The story as these productions may know it. `copies` holds its episodes.
-Story cut_down(const Story& story, const std::set<std::string>& productions, std::deque<Episode>& copies) {
+Story cut_down(const Story& story, const IncidentQuery& query, std::deque<Episode>& copies) {
   const auto seen = [&](const std::vector<const Episode*>& episodes) {
     std::vector<const Episode*> kept;
     for (const Episode* episode : episodes) {
       Episode copy = *episode;
-      std::erase_if(copy.facts,
-                    [&](const FactPtr& fact) { return !has_any(productions, fact->context.productions); });
+      std::erase_if(copy.facts, [&](const FactPtr& fact) {
+        return std::ranges::none_of(fact->context.productions,
+                                    [&](const std::string& name) { return is_wanted(query, *fact, name); });
+      });
       if (!copy.facts.empty()) kept.push_back(&copies.emplace_back(std::move(copy)));
     }
     return kept;
@@ -234,6 +240,9 @@ void estimate_costs(const Episodes& episodes, const Story& story, const Incident
   }
   for (auto& [output, stoppage] : stoppages) {
     if (query.productions && !query.productions->contains(first_part(output))) continue;
+    if (query.least_additions.contains(first_part(output)) &&
+        !incident.productions.contains(first_part(output)))
+      continue;
     // A receiver that has restarted was not merely cut off, and its count has a hole that ends only now.
     const std::vector<Span> starts = starts_of(output, incident.facts, episodes.now());
     const ShowTime back = std::ranges::max(stoppage.spans, {}, &Span::end).end;
@@ -293,8 +302,7 @@ Incident tell(const Episodes& episodes, const Story& story, const IncidentQuery&
   std::ranges::move(facts_of(story.effects), std::back_inserter(incident.facts));
   for (const FactPtr& fact : incident.facts) {
     for (const std::string& production : fact->context.productions) {
-      if (!query.productions || query.productions->contains(production))
-        incident.productions.insert(production);
+      if (is_wanted(query, *fact, production)) incident.productions.insert(production);
     }
   }
   count_costs(story, incident);
@@ -324,7 +332,7 @@ IncidentList Incidents::find(const IncidentQuery& query) const {
     if (dated.start >= query.until || dated.end.value_or(ShowTime::max()) < query.since || is_blip(whole))
       continue;
     std::deque<Episode> copies;
-    const Story story = query.productions ? cut_down(whole, *query.productions, copies) : whole;
+    const Story story = query.productions ? cut_down(whole, query, copies) : whole;
     if (!story.causes.empty() && !story.causes.front()->is_a_start())
       list.incidents.push_back(tell(episodes_, story, query));
   }

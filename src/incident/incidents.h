@@ -49,6 +49,8 @@ struct IncidentQuery {
   std::size_t most = 100;
   /// Only facts of these are told. Without it, all are.
   std::optional<std::set<std::string>> productions;
+  /// By name. Facts of a production that was added earlier are not told.
+  std::map<std::string, std::uint64_t> least_additions;
 };
 
 struct IncidentList {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "show/succession.h"
+
 namespace framelock {
 namespace {
 
@@ -148,6 +150,7 @@ MonoTime Versions::publish(MonoTime now) {
 
 void Versions::add_status(MonoTime now, Status& status) const {
   status.add("show_version", {}, static_cast<double>(node_.show().version));
+  status.add("show_endings_hash", {}, hash_of_endings(node_.show().token_series, node_.show().endings));
   if (const std::string cause = refusal_ ? *refusal_->get() : ""; !cause.empty()) {
     status.alarm("show_refused", node_.self().name,
                  fmt::format("This node cannot read version {} of the show, and the old one stays: {}",

@@ -18,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kOtherShowsNote = "other-shows.txt";
+
 /// Each note is named for its show, so that a new key needs no other change.
 fs::path note_of(const fs::path& secrets, std::string_view state) {
   return secrets / fmt::format("show.{}.{}", to_string(read_show_key(secrets).value().id), state);
@@ -74,7 +76,8 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
                         const std::string& by, const NameService& names) {
   const fs::path note = note_of(secrets, "founding");
   if (!fs::exists(note)) {
-    const ShowFile before = before_first(file, key.identity(), names);
+    ShowFile before = before_first(file, key.identity(), names);
+    before.pins.token_series = first_token_series(secrets, key.id);
     ShowFile first = pack_show(file, &before, names);
     first.approval = {.by = by};
     sign(first, key.id, key.key);
@@ -114,7 +117,13 @@ bool give_up_undone_upgrade(const Show& show) {
   return has_old_bundle;
 }
 
+std::uint64_t first_token_series(const fs::path& secrets, ShowId show) {
+  return fs::exists(secrets / kOtherShowsNote) ? static_cast<std::uint64_t>(show) : 0;
+}
+
 ShowKey become_another_show(const Show& show) {
+  write_secret_file(show.secrets / kOtherShowsNote,
+                    "This folder has had other shows. Their productions' tokens do not work in the next.\n");
   const ShowKey key = draw_another_shows_key(show.secrets);
   write_missing_bundles(show);
   return key;

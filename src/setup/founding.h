@@ -24,6 +24,10 @@ void abandon_founding(const std::filesystem::path& secrets);
 /// The routers have a version. Throws an InputError if that cannot be noted.
 void finish_founding(const std::filesystem::path& secrets);
 
+/// As Show::token_series, for version 1. A folder's first show takes the tokens of earlier releases, which
+/// had no series. A later show takes none of an earlier one's.
+std::uint64_t first_token_series(const std::filesystem::path& secrets, ShowId show);
+
 /// Draws a new id, key and bundles, for a show that is yet to be founded. The old ones are kept, under the
 /// old id.
 ShowKey become_another_show(const Show& show);

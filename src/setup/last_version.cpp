@@ -26,8 +26,10 @@ std::optional<Version> read_note(const fs::path& note) try {
 
 void note_version(const fs::path& secrets, Version version) try {
   if (!has_show_key(secrets)) return;
-  version.file.stills.clear();
   version.proposed.reset();
+  if (const auto noted = read_note(note_of(secrets, version.show));
+      noted && (noted->number > version.number || *noted == version))
+    return;
   const Buffer bytes = encode(version);
   write_secret_file(note_of(secrets, version.show), std::string(bytes.begin(), bytes.end()));
 } catch (const std::runtime_error&) {  // Whoever reads an older note says which version that is.

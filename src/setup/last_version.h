@@ -5,7 +5,7 @@
 
 namespace framelock {
 
-/// Notes it beside the show's key, without its stills. Does nothing where there is no key, or no room.
+/// Notes it beside the show's key. Does nothing where there is no key, no room, or a note of a later version.
 void note_version(const std::filesystem::path& secrets, Version version);
 
 /// The later of that note, and what nodes that were started on this file have saved. `show` is the file's.

@@ -5,9 +5,11 @@
 
 #include "io/host_name.h"
 #include "setup/founding.h"
+#include "setup/last_version.h"
 #include "show/change.h"
 #include "show/input_error.h"
 #include "show/reload.h"
+#include "show/succession.h"
 
 namespace framelock {
 namespace {
@@ -76,7 +78,7 @@ std::optional<ShowFile> Wish::found(const Version& in_force, const Show& show) t
 
 std::optional<ShowFile> Wish::order(const Version& in_force, const Show& show) try {
   const std::optional<ShowKey> key = read_show_key(show.secrets);
-  if (key) return prepare_order(in_force, *key, kByOrder);
+  if (key) return prepare_order(newest_of(in_force, last_known_version(file_.path(), show)), *key, kByOrder);
   kind_ = Kind::kNone;
   return std::nullopt;
 } catch (const InputError& error) {

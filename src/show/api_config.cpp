@@ -9,7 +9,6 @@
 #include "show/address_kind.h"
 #include "show/draft.h"
 #include "show/hosts.h"
-#include "show/kept_defaults.h"
 
 namespace framelock {
 namespace {
@@ -120,23 +119,40 @@ void read_venue_tally(Draft& draft, const Setting& table) {
   for (const Id gateway : venue.gateways) show.nodes.at(gateway).api = api;
 }
 
-void read_numbering(Draft& draft, const Setting& table, ApiConfig& api) {
-  const Show& show = draft.show;
+std::vector<Id> outputs_in_order(const Show& show) {
   std::vector<Id> outputs;
   for (const Id id : show.production_order) {
     std::ranges::copy(show.productions.at(id).outputs, std::back_inserter(outputs));
   }
-  read_camera_numbers(show, table, show.camera_order, api);
-  api.outputs = read_some(table["outputs"], show.outputs, "output", std::move(outputs));
-  api.outputs_may_move = table["may_move"].flag(false) || names_each(table["outputs"]);
-  // All desks that list no numbers have the same, so that a panel can go from one to another.
-  if (!table["cameras"] && !api.cameras_may_move)
-    api.cameras = draft.defaults.cameras = keep_numbers(draft.pins.defaults.cameras, api.cameras);
-  if (!table["outputs"] && !api.outputs_may_move)
-    api.outputs = draft.defaults.outputs = keep_numbers(draft.pins.defaults.outputs, api.outputs);
+  return outputs;
 }
 
-ApiConfig read_api(Draft& draft, const Setting& desk, const Address& usual_listen) {
+/// Whether or not a desk uses them now, since its panels and lamps keep their set-up.
+void number_everything(Draft& draft) {
+  const KeptDefaults& before = draft.pins.defaults;
+  draft.defaults.cameras = keep_numbers(before.cameras, before.camera_history, draft.show.camera_order);
+  draft.defaults.outputs = keep_numbers(before.outputs, before.output_history, outputs_in_order(draft.show));
+  draft.defaults.camera_history = before.camera_history;
+  draft.defaults.output_history = before.output_history;
+}
+
+void read_numbering(const Draft& draft, const Setting& table, ApiConfig& api) {
+  const Show& show = draft.show;
+  read_camera_numbers(show, table, show.camera_order, api);
+  api.outputs = read_some(table["outputs"], show.outputs, "output", outputs_in_order(show));
+  api.outputs_may_move = table["may_move"].flag(false) || names_each(table["outputs"]);
+  // All desks that list no numbers have the same, so that a panel can go from one to another.
+  if (!table["cameras"] && !api.cameras_may_move) {
+    api.cameras = draft.defaults.cameras;
+    api.camera_history = draft.defaults.camera_history;
+  }
+  if (!table["outputs"] && !api.outputs_may_move) {
+    api.outputs = draft.defaults.outputs;
+    api.output_history = draft.defaults.output_history;
+  }
+}
+
+ApiConfig read_api(const Draft& draft, const Setting& desk, const Address& usual_listen) {
   const Show& show = draft.show;
   ApiConfig api{.listen = desk["listen"].address(usual_listen)};
   const std::string written = desk["listen"].text("");
@@ -164,6 +180,7 @@ bool names_loopback(const std::string& host) {
 }
 
 void read_apis(Draft& draft, const Setting& file) {
+  number_everything(draft);
   for (const Setting& venue : file["venue"].list()) read_venue_tally(draft, venue);
   // Each desk has a port of its own by default, so that a whole show can run on one machine.
   Address usual_listen{.ip = {127, 0, 0, 1}, .port = 8080};

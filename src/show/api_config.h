@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "show/numbering.h"
 #include "wire/address.h"
 #include "wire/id.h"
 
@@ -39,6 +40,7 @@ struct ApiConfig {
   /// Whether a reload may move their numbers, because the file lists them or says so.
   bool cameras_may_move = false;
   bool outputs_may_move = false;
+  NumberHistory camera_history, output_history;  ///< Empty unless the show keeps those numbers for it.
 };
 
 /// Whether a host's name or IP address can only mean this machine.

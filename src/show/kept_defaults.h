@@ -1,8 +1,6 @@
 // The defaults that one production must not move for another, as it is added, changed or removed.
 #pragma once
 
-#include <vector>
-
 #include "show/pins.h"
 
 namespace framelock {
@@ -11,9 +9,5 @@ namespace framelock {
 inline bool predates_kept_defaults(const Pins& pins) {
   return !pins.routers.empty() && pins.defaults.productions.empty();
 }
-
-/// The things by number, with Id{} for each number that is free. Each that is in `before` keeps its number,
-/// and the others take the lowest that are free, in their order.
-std::vector<Id> keep_numbers(std::vector<Id> before, const std::vector<Id>& things);
 
 }  // namespace framelock

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "show/numbering.h"
 #include "show/turnover.h"
 #include "wire/id.h"
 #include "wire/keys.h"
@@ -37,8 +38,10 @@ struct ProductionDefaults {
 /// Empty in a version of release 5.0.0 or earlier, whose defaults follow from its text.
 struct KeptDefaults {
   std::map<Id, ProductionDefaults> productions;
-  /// By their numbers at a desk that lists none. Id{} stands for a number that is free.
+  /// By their numbers at a desk that lists none. Id{} stands for a number that is free. Release
+  /// 6.0.0 kept them only while some desk used them.
   std::vector<Id> cameras, outputs;
+  NumberHistory camera_history, output_history;
 
   bool operator==(const KeptDefaults&) const = default;
 };
@@ -57,8 +60,16 @@ struct Pins {
   std::map<Id, std::uint32_t> endings;   ///< As in Show.
   KeptDefaults defaults;
   Turnover turnover;
+  std::uint64_t token_series = 0;          ///< As in Show.
+  std::map<Id, std::uint64_t> last_added;  ///< As in Show.
 
   bool operator==(const Pins&) const = default;
 };
+
+/// As Show::endings has it, or will have, for the production of that name that is in force, or else the next.
+inline std::uint32_t endings_before(const Pins& pins, Id name) {
+  if (const auto count = pins.endings.find(name); count != pins.endings.end()) return count->second;
+  return pins.routers.empty() || pins.routers.contains(name) ? 0 : 1;
+}
 
 }  // namespace framelock

@@ -292,8 +292,14 @@ struct Show {
   /// The show that this version proposes, with the number that it would get. Null if there is none.
   std::shared_ptr<const Show> proposed;
   bool is_proposed_off_air = false;  ///< As Approval::is_off_air.
-  /// By the id of a production's name: how many productions of that name files have removed, if any.
+  /// By the id of a production's name: how many productions of that name have ended. A name that a later file
+  /// than the first brings counts as having had one, since release 5.0.0 and earlier ones kept no count.
   std::map<Id, std::uint32_t> endings;
+  /// A token's productions count only in the series in which it was issued. A new series begins where
+  /// `endings` cannot be carried on: in another show, and after versions have been lost.
+  std::uint64_t token_series = 0;
+  /// By the id of each name whose production has ended, and that is still free: that one's `added`.
+  std::map<Id, std::uint64_t> last_added;
 
   /// The largest UDP payload, which leaves room for IPv6.
   std::size_t packet_bytes() const { return static_cast<std::size_t>(mtu) - 48; }

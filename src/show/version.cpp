@@ -47,6 +47,21 @@ Draft read_if_possible(const ShowFile& file, const std::filesystem::path& origin
   return {};
 }
 
+void count_endings(const Show& show, const Pins& before, Pins& pins) {
+  pins.endings = before.endings;
+  pins.last_added = before.last_added;
+  pins.token_series = before.token_series;
+  for (const auto& [id, routers] : before.routers) {
+    if (show.productions.contains(id)) continue;
+    ++pins.endings[id];
+    if (const std::uint64_t* added = lookup(before.added, id)) pins.last_added[id] = *added;
+  }
+  for (const auto& [id, production] : show.productions) {
+    if (const std::uint32_t count = endings_before(before, id); count > 0) pins.endings[id] = count;
+    pins.last_added.erase(id);
+  }
+}
+
 Pins pins_of(const Draft& draft, const Pins& before) {
   const Show& show = draft.show;
   Pins pins{.catalogue = show.catalogue,
@@ -56,10 +71,7 @@ Pins pins_of(const Draft& draft, const Pins& before) {
             .removals = before.removals,
             .turnover = before.turnover};
   pins.defaults = draft.defaults;
-  pins.endings = before.endings;
-  for (const auto& [id, routers] : before.routers) {
-    if (!show.productions.contains(id)) ++pins.endings[id];
-  }
+  count_endings(show, before, pins);
   std::erase_if(pins.departed, [&](const auto& node) { return show.nodes.contains(node.first); });
   pins.additions = std::max<std::uint64_t>(before.additions, 1);
   for (const auto& [id, production] : show.productions) {
@@ -72,8 +84,13 @@ Pins pins_of(const Draft& draft, const Pins& before) {
 }
 
 /// Adds what only the two files together can tell. `old` is empty if there is none that can be read.
-void count_changes(const Show& old, const Show& show, Pins& pins) {
+void count_changes(const Draft& earlier, const Show& show, Pins& pins) {
+  const Show& old = earlier.show;
   if (old.nodes.empty()) return;
+  if (KeptDefaults& now = pins.defaults; !now.cameras.empty()) {
+    now.camera_history = history_after(now.camera_history, old, earlier.defaults.cameras, now.cameras);
+    now.output_history = history_after(now.output_history, old, earlier.defaults.outputs, now.outputs);
+  }
   for (const auto& [id, output] : old.outputs) {
     if (show.productions.contains(output.production) && successor_of(output, show) == nullptr)
       ++pins.removals[id];
@@ -89,14 +106,20 @@ std::pair<ShowFile, Draft> pack(const std::string& text, const std::filesystem::
   const ShowFile& before = in_force != nullptr ? *in_force : kNone;
   Hosts hosts(names, before.hosts, IfUnknown::kStandIn);
   Pins pins = before.pins;
-  if (predates_kept_defaults(pins)) pins.defaults = read_if_possible(before, origin).defaults;
+  // The defaults that an earlier release did not keep follow from its text.
+  const bool lacks_defaults =
+      predates_kept_defaults(pins) || pins.defaults.cameras.empty() || pins.defaults.outputs.empty();
+  if (lacks_defaults && !before.text.empty()) {
+    if (Draft old = read_if_possible(before, origin); !old.show.nodes.empty())
+      pins.defaults = std::move(old.defaults);
+  }
   Draft draft = read_draft(text, origin, &hosts, pins, reading);
   ShowFile file{.text = without_marks(text),
                 .hosts = hosts.to_text(),
                 .pins = pins_of(draft, before.pins),
                 .show_key = before.show_key};
   // An earlier release's version is still the same file, until its text changes.
-  if (predates_kept_defaults(before.pins) && file.text == before.text) file.pins.defaults = {};
+  if (lacks_defaults && file.text == before.text) file.pins.defaults = before.pins.defaults;
   return {std::move(file), std::move(draft)};
 }
 
@@ -111,6 +134,8 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
     if (Output* output = lookup(show.outputs, output_id)) output->removals = removals;
   }
   show.endings = file.pins.endings;
+  show.token_series = file.pins.token_series;
+  show.last_added = file.pins.last_added;
   show.turnover = file.pins.turnover;
   show.id = id;
   show.version = number;
@@ -128,6 +153,7 @@ Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const Loca
 Digest digest_of(const ShowFile& file) { return listing_of(file).digest(); }
 
 void sign(ShowFile& file, ShowId show, const SigningKey& key) {
+  file.approval.signers_version = kWireVersion;
   file.approval.signature = key.sign(signed_bytes(listing_of(file), show));
 }
 
@@ -150,7 +176,7 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
   before.pins.hubs.insert(old.default_hubs.begin(), old.default_hubs.end());            // 4.0.0 pinned none.
   for (const auto& [id, node] : old.show.nodes) before.pins.departed[id] = node.key();  // Unless it stays.
   auto [packed, draft] = pack(read_text_file(file), file, &before, names);
-  count_changes(old.show, draft.show, packed.pins);
+  count_changes(old, draft.show, packed.pins);
   for (const auto& [id, still] : draft.show.stills) {
     if (still.file.empty()) continue;
     // A founding may be the upgrade of a show that has had the name.
@@ -190,7 +216,7 @@ ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowF
 ShowFile pack_show_text(const std::string& text, const ShowFile* in_force) {
   const std::filesystem::path origin = LocalSettings{}.origin;
   auto [packed, draft] = pack(text, origin, in_force, no_names);
-  if (in_force != nullptr) count_changes(read_if_possible(*in_force, origin).show, draft.show, packed.pins);
+  if (in_force != nullptr) count_changes(read_if_possible(*in_force, origin), draft.show, packed.pins);
   return packed;
 }
 

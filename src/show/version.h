@@ -26,6 +26,9 @@ struct Approval {
   /// The catalogue is to start again on the file's routers, whatever has become of it. Nobody is asked.
   bool orders_catalogue = false;
   bool is_forced = false;  ///< It may remove routers that hold a production.
+  /// The kWireVersion of the program that signed it, or zero up to release 6.0.0. An earlier program has
+  /// dropped whatever it did not know of the version that it follows.
+  std::uint8_t signers_version = 0;
 
   bool operator==(const Approval&) const = default;
 };

@@ -19,7 +19,7 @@ class ReusedNames : public testing::Test {
   }
   /// Its hash is its operator's name.
   void issue(Grant grant) {
-    bind_to_productions(grant, file.pins.endings);
+    bind_to_productions(grant, file.pins);
     grants[grant.name] = grant;
     follow();
   }

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "access/grant_in_show.h"
+#include "catalogue/era.h"
 #include "desk/api/as_run_text.h"
 #include "desk/api/token_scope.h"
 #include "schedule/fallback.h"
@@ -120,6 +122,8 @@ void AsRunApi::get(const http::Request& request, const std::string& token_hash, 
   reading->token_hash = token_hash;
   reading->slot = slots_;
   reading->request.partial = query.integer("partial", 1, 0) == 1;
+  for (const auto& [name, added] : least_additions(show, grant))
+    reading->request.least_eras[name] = first_era(added);
   AsRunQuery& wanted = reading->request.query;
   wanted = {read_search(show, grant, query), true, read_cursor(query),
             static_cast<std::size_t>(query.integer("limit", kMaxPageCuts, kUsualPageCuts))};
@@ -171,7 +175,8 @@ void AsRunApi::confirm_names(const ReadingPtr& reading, const http::Reply& reply
   if (reading->doubts.empty())
     return reading->request.query.newest_first ? give_page(reading, reply) : give_part(reading, reply);
   const AsRunQuery any_cut{reading->doubts.back().search, true, {}, 1};
-  context_.desk_handle.fetch_as_run({.query = any_cut, .partial = true}, [=, this](const AsRunResult& log) {
+  const AsRunRequest request{.query = any_cut, .partial = true, .least_eras = reading->request.least_eras};
+  context_.desk_handle.fetch_as_run(request, [=, this](const AsRunResult& log) {
     const Doubt doubt = std::move(reading->doubts.back());
     reading->doubts.pop_back();
     const std::string& key = doubt.key;

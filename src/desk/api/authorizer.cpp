@@ -27,9 +27,8 @@ bool Authorizer::follow(const Admissions& admissions, const ShowPtr& show, std::
   if (std::exchange(expired_, expired) == expired && is_same) return false;
   grants_.clear();
   for (const auto& [hash, issued] : *admissions.grants) {
-    Grant left = grant_in(*show, issued);
-    const bool has_lost_all = left.sights().empty() && !issued.sights().empty();
-    if (!issued.has_expired(now) && !has_lost_all) grants_.emplace_hint(grants_.end(), hash, std::move(left));
+    if (!issued.has_expired(now) && !has_lost_all(*show, issued))
+      grants_.emplace_hint(grants_.end(), hash, grant_in(*show, issued));
   }
   std::erase_if(paid_until_, [&](const auto& entry) { return grant(entry.first) == nullptr; });
   return true;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "access/grant_in_show.h"
 #include "desk/api/json_text.h"
 #include "desk/api/reports.h"
 #include "incident/wording.h"
@@ -118,6 +119,7 @@ void EngineerApi::get_incidents(const http::Request& request, const Grant& grant
   }
   if (query.has("production") || !grant.sees_all())
     wanted.productions = query.has("production") ? query.all("production") : grant.sights();
+  wanted.least_additions = least_additions(*context_.desk_handle.show(), grant);
   check_productions(*context_.desk_handle.show(), historian_.known_facts().get()->facts, query);
   render_(
       [this, wanted, grant, show = context_.desk_handle.show(), now = context_.desk_handle.best_time()] {

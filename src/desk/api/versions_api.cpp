@@ -7,6 +7,10 @@
 namespace framelock {
 namespace {
 
+constexpr const char* kEarlierProgram =
+    "this machine's framelock is of an earlier release than the show's nodes, and would lose what the show "
+    "keeps of panels' numbers and tokens; install their release here, since --force does not help";
+
 Json report_answer(const Show& show, const ApplyAnswer& answer) {
   constexpr std::array kResults{"unknown", "applied", "refused", "overtaken"};
   Json productions = Json::array();
@@ -51,6 +55,10 @@ void VersionsApi::post(const http::Request& request, const Grant& grant, const h
   std::optional<ShowFile> file = decode<ShowFile>(Buffer(request.body.begin(), request.body.end()));
   if (!file || file->text.empty())
     reject("body", "it must be a signed show file, as `framelock apply` makes it");
+  if (file->approval.signers_version < kWireVersion) {
+    const ApplyAnswer refusal{ApplyResult::kRefused, desk_.show()->version, {kEarlierProgram}};
+    return reply(http::json_response(200, report_answer(*desk_.show(), refusal)));
+  }
   desk_.apply(*std::move(file), [this, reply](const ApplyAnswer& answer) {
     context_.thread.post([reply, answer, show = desk_.shared_show()] {
       reply(http::json_response(200, report_answer(*show, answer)));

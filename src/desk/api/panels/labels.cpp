@@ -179,4 +179,36 @@ std::vector<std::string> make_labels(const std::vector<std::string>& names, cons
   return labels;
 }
 
+std::vector<std::string> label_numbers(const std::vector<std::string>& names, const NumberHistory& history,
+                                       Given given, std::size_t length) {
+  std::set<std::string> in_show(names.begin(), names.end());
+  for (const std::string& name : names) in_show.insert(owner_of(name));
+  std::map<std::size_t, std::string> holders;
+  for (std::size_t number = 0; number < names.size(); ++number) holders[number] = names[number];
+  for (const FreedNumber& freed : history.freed) {
+    if (in_show.contains(freed.name) || !holders[freed.number].empty()) continue;
+    holders[freed.number] = freed.name;
+    for (const auto& labels : freed.labels) {
+      if (!in_show.contains(labels.first)) given.insert(labels);
+    }
+  }
+
+  std::vector<std::size_t> turns;
+  const std::set<std::size_t> reused(history.reused.begin(), history.reused.end());
+  for (const auto& [number, name] : holders) {
+    if (!reused.contains(number)) turns.push_back(number);
+  }
+  turns.insert(turns.end(), history.reused.begin(), history.reused.end());
+  std::vector<std::string> choosers;
+  choosers.reserve(turns.size());
+  for (const std::size_t number : turns) choosers.push_back(holders[number]);
+  const std::vector<std::string> chosen = make_labels(choosers, given, length);
+
+  std::vector<std::string> labels(names.size());
+  for (std::size_t turn = 0; turn < turns.size(); ++turn) {
+    if (turns[turn] < names.size() && !names[turns[turn]].empty()) labels[turns[turn]] = chosen[turn];
+  }
+  return labels;
+}
+
 }  // namespace framelock

@@ -152,12 +152,19 @@ const std::vector<std::string>& Panels::labels_for(const swp08::Request& request
   if (!labels.empty()) return labels;
   const std::vector<std::string> given = names_of(*show_, config().panels.productions);
   const TokenScope scope(*show_, std::set(given.begin(), given.end()));
-  const auto& things = request.command == swp08::Command::kSourceNames ? config().cameras : config().outputs;
+  const bool are_sources = request.command == swp08::Command::kSourceNames;
+  const auto& things = are_sources ? config().cameras : config().outputs;
   std::vector<std::string> names = names_of(*show_, things);
   for (std::size_t number = 0; number < names.size(); ++number) {
-    if (things[number] == Id{} || scope.hides_name(names[number])) names[number].clear();
+    if (things[number] == Id{}) names[number].clear();
   }
-  return labels = make_labels(names, show_->labels, request.name_length);
+  // What is hidden has its labels too, so that it takes no other's when it comes into sight.
+  labels = label_numbers(names, are_sources ? config().camera_history : config().output_history,
+                         show_->labels, request.name_length);
+  for (std::size_t number = 0; number < names.size(); ++number) {
+    if (scope.hides_name(names[number])) labels[number].clear();
+  }
+  return labels;
 }
 
 void Panels::connect(const Panel& panel, const swp08::Request& request, ArrivedAt arrived) {
