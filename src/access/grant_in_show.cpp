@@ -1,5 +1,6 @@
 #include "access/grant_in_show.h"
 
+#include "catalogue/era.h"
 #include "show/pins.h"
 #include "show/show.h"
 
@@ -60,6 +61,12 @@ std::map<std::string, std::uint64_t> least_additions(const Show& show, const Gra
     }
   }
   return least;
+}
+
+std::map<std::string, std::uint64_t> least_eras(const Show& show, const Grant& grant) {
+  std::map<std::string, std::uint64_t> eras;
+  for (const auto& [name, added] : least_additions(show, grant)) eras[name] = first_era(added);
+  return eras;
 }
 
 }  // namespace framelock

@@ -23,6 +23,8 @@ bool has_lost_all(const Show& show, const Grant& issued);
 /// By name, where earlier productions may have had it: the least Production::added that is the token's own.
 /// Only a token for the whole show reads the log and the incidents of the earlier ones.
 std::map<std::string, std::uint64_t> least_additions(const Show& show, const Grant& grant);
+/// The same as eras, for AsRunRequest.
+std::map<std::string, std::uint64_t> least_eras(const Show& show, const Grant& grant);
 
 /// Whether `grant_in` has taken that name out.
 inline bool has_lost_name(const Grant& grant, const std::string& production) {

@@ -32,34 +32,47 @@ std::set<std::string> obstacles(const json& status, const std::string& productio
   return found;
 }
 
-/// What the order would start from, and so what it gives up. Empty for a production that runs.
-std::string describe_loss(const DeskClient& desk, const std::string& production) {
-  const json status =
-      json::parse(desk.get("/v1/status?metric=schedule_on_time&metric=schedule_stopped_at_seconds").body);
-  std::optional<std::pair<double, std::string>> latest;
+/// When a schedule stopped, in seconds of show time, and the router that has it.
+using Stop = std::pair<double, std::string>;
+
+/// The router that gives the production the highest figure for that metric.
+std::optional<Stop> highest_of(const json& status, std::string_view name, const std::string& production) {
+  std::optional<Stop> highest;
   for (const json& node : status.at("nodes")) {
     for (const json& metric : node.at("metrics")) {
-      if (metric.at("labels").at("production") != production) continue;
-      const std::pair<double, std::string> figure(metric.at("value").get<double>(),
-                                                  node.at("name").get<std::string>());
-      if (metric.at("name") == "schedule_stopped_at_seconds") {
-        latest = std::max(latest.value_or(figure), figure);
-      } else if (figure.first == 1) {
-        return "";
-      }
+      if (metric.at("name") != name || metric.at("labels").at("production") != production) continue;
+      const Stop figure(metric.at("value").get<double>(), node.at("name").get<std::string>());
+      highest = std::max(highest.value_or(figure), figure);
     }
   }
-  if (!latest) {
+  return highest;
+}
+
+json schedules_at(const DeskClient& desk) {
+  return json::parse(desk.get("/v1/status?metric=schedule_on_time&metric=schedule_stopped_at_seconds"
+                              "&metric=schedule_resumed_from_seconds")
+                         .body);
+}
+
+/// What the production has started from, and so what it has given up. Empty if it ran all the while. Routers
+/// may have come up since `before`, which tells only whose schedule that was.
+std::string describe_loss(const json& before, const json& after, const std::string& production) {
+  const std::optional<Stop> resumed = highest_of(after, "schedule_resumed_from_seconds", production);
+  if (!resumed || highest_of(before, "schedule_on_time", production).value_or(Stop()).first == 1) return "";
+  if (resumed->first == 0) {
     return fmt::format(
         "No router that answers has a schedule of {}. It begins on the show file's initial cameras, with "
         "none of its bookings or locks, and its as-run log may be missing.",
         production);
   }
-  const Timecode stopped = timecode_of({.frames = 1}, static_cast<FrameNumber>(latest->first));
+  const Stop seen = highest_of(before, "schedule_stopped_at_seconds", production).value_or(Stop());
+  const Stop latest =
+      seen.first + 1 >= resumed->first ? seen : Stop(resumed->first, "a router that has just come up");
+  const Timecode stopped = timecode_of({.frames = 1}, static_cast<FrameNumber>(latest.first));
   return fmt::format(
       "The latest schedule of {} is that of {}, from {} {:%T} UTC. It lacks whatever was acknowledged after "
       "that.",
-      production, latest->second, stopped.date(), stopped.second);
+      production, latest.second, stopped.date(), stopped.second);
 }
 
 }  // namespace
@@ -68,7 +81,7 @@ void order_start(const DeskClient& desk, const std::string& production, const st
                  bool as_json) {
   json order{{"production", production}};
   if (!survivor.empty()) order["survivor"] = survivor;
-  const std::string loss = describe_loss(desk, production);
+  const json before = schedules_at(desk);
   json answer = desk.post("/v1/starts", order);
   const std::string name = answer.at("production");
   const std::string query =
@@ -83,7 +96,8 @@ void order_start(const DeskClient& desk, const std::string& production, const st
     std::this_thread::sleep_for(kBetweenLooks);
 
   answer["live"] = has_started;
-  if (has_started && !loss.empty()) answer["loss"] = loss;
+  const std::string loss = has_started ? describe_loss(before, schedules_at(desk), name) : "";
+  if (!loss.empty()) answer["loss"] = loss;
   if (!has_started)
     answer["obstacles"] = obstacles(json::parse(desk.get("/v1/status?metric=none").body), name);
   if (as_json) {

@@ -7,6 +7,9 @@
 namespace framelock {
 namespace {
 
+/// A router that starts has the newest version well within this.
+constexpr Duration kDarkSpellLife = 20s;
+
 /// A take can do without a follower that only went along.
 void note_loss(const Cuts::value_type& lost, TakeNames& broken) {
   const auto& [frame, cut] = lost;
@@ -93,6 +96,43 @@ void call_off_rest(ScheduleState& state, const TakeNames& broken) {
   }
 }
 
+std::vector<Sweep> sweeps_of(ScheduleState& state, const std::set<Misfit>& misfits) {
+  std::map<Id, std::map<std::pair<Level, Id>, Id>> by_output;
+  for (const Misfit& misfit : misfits)
+    by_output[misfit.output][{misfit.level, misfit.source}] = misfit.replacement;
+  std::vector<Sweep> sweeps;
+  for (const auto& [id, replacements] : by_output) {
+    OutputState* output = lookup(state.outputs, id);
+    if (output == nullptr) continue;
+    sweeps.emplace_back(*output, [replacements = replacements](Level level, Id source) {
+      const Id* replacement = lookup(replacements, std::pair(level, source));
+      return replacement != nullptr ? *replacement : kNotNamed;
+    });
+  }
+  return sweeps;
+}
+
+/// The bookings of a dark spell are in force, though they never aired. This cuts each output, at `frame`, to
+/// what it would have if the file had ended them in time. `broken` are those that have lost an output.
+void undo_dark_bookings(ScheduleState& state, FrameNumber frame, const std::set<Misfit>& misfits,
+                        TakeNames broken = {}) {
+  if (!state.adoption.dark || (misfits.empty() && broken.empty())) return;
+  ScheduleState in_time{.outputs = state.outputs};
+  for (Sweep& sweep : sweeps_of(in_time, misfits))
+    sweep.cancel(state.rate.frame_from(state.adoption.dark->from), broken);
+  std::erase_if(broken, [&](const TakeName& take) {
+    return state.rate.capture(take.frame) >= state.adoption.dark->until;
+  });
+  if (broken.empty()) return;
+  call_off_rest(in_time, broken);
+  for (auto& [id, output] : state.outputs) {
+    const Sources& wanted = cut_in_force(in_time.outputs.at(id).cuts, frame)->second.cameras;
+    Sweep(output, [&](Level level, Id source) {
+      return wanted.at(level) != source ? wanted.at(level) : kNotNamed;
+    }).cut_away(state.adoption, frame);
+  }
+}
+
 /// What an output is left on is known only once every salvo has been called off. The replacements arrive from
 /// `cold` on.
 void run(std::vector<Sweep>& sweeps, ScheduleState& state, FrameNumber tick, FrameNumber cold,
@@ -162,6 +202,9 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   adoption.objections = adopt.objections;
   const FrameNumber open = first_unleased_frame(state.leases, state.rate, tick);
   change_file(state, tick, std::max(open, adopt.cold), adopt.file);
+  adoption.turnover = adopt.turnover;
+  // What it takes away has been on air since, so it is no longer a booking.
+  if (adoption.dark && adopt.applied_at >= adoption.dark->until) adoption.dark.reset();
 
   const auto removals_of = [&](Id id) { return adopt.removals.contains(id) ? adopt.removals.at(id) : 0; };
   const auto ends = [&](const auto& output) {
@@ -170,13 +213,16 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
            removals_of(output.first) > output.second.removals;
   };
   TakeNames broken;
+  TakeNames broken_in_the_dark;
   for (const auto& output : state.outputs) {
     if (!ends(output)) continue;
     const Cuts& cuts = output.second.cuts;
-    for (auto cut = cuts.lower_bound(open); cut != cuts.end(); ++cut) note_loss(*cut, broken);
+    for (auto cut = cuts.lower_bound(first_frame_to_review(state, open - 1) + 1); cut != cuts.end(); ++cut)
+      note_loss(*cut, cut->first >= open ? broken : broken_in_the_dark);
   }
   std::erase_if(state.outputs, ends);
-  std::vector<Sweep> sweeps;
+  undo_dark_bookings(state, std::max(open, adopt.cold), adopt.replaced, std::move(broken_in_the_dark));
+  std::vector<Sweep> sweeps = sweeps_of(state, adopt.replaced);
   for (const auto& [id, shape] : adopt.outputs) {
     if (shape.initial.empty()) continue;
     const auto [entry, is_new] = state.outputs.try_emplace(id);
@@ -221,6 +267,7 @@ void apply(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
   if (adoption.coming && adoption.coming->version == adopt.version) {
     so_far.outputs.merge(adoption.coming->outputs);
     so_far.sounds.merge(adoption.coming->sounds);
+    so_far.replaced.merge(adoption.coming->replaced);
   }
   if (so_far.outputs.size() >= adopt.instalment->outputs) return adopt_whole(state, tick, so_far);
   adoption.coming = std::move(so_far);
@@ -232,18 +279,9 @@ void apply(ScheduleState& state, FrameNumber tick, const Review& review) {
   if (!review.has_more) adoption.reviewed = tick;
   if (!review.objections.empty()) adoption.objections = review.objections;
 
-  std::map<Id, std::map<std::pair<Level, Id>, Id>> by_output;
-  for (const Misfit& misfit : review.misfits)
-    by_output[misfit.output][{misfit.level, misfit.source}] = misfit.replacement;
-  std::vector<Sweep> sweeps;
-  for (const auto& [id, replacements] : by_output) {
-    OutputState* output = lookup(state.outputs, id);
-    if (output == nullptr) continue;
-    sweeps.emplace_back(*output, [&replacements = replacements](Level level, Id source) {
-      const Id* replacement = lookup(replacements, std::pair(level, source));
-      return replacement != nullptr ? *replacement : kNotNamed;
-    });
-  }
+  undo_dark_bookings(state, std::max(first_unleased_frame(state.leases, state.rate, tick), review.cold),
+                     review.misfits);
+  std::vector<Sweep> sweeps = sweeps_of(state, review.misfits);
   run(sweeps, state, tick, review.cold);
   keep_all_in_step(state, tick);
   if (review.has_more) return;
@@ -263,6 +301,25 @@ bool is_leaving(const ScheduleState& state, const JudgedCommand& judged) {
            return output != nullptr && judged.command.version < output->levels_since &&
                   names_sound(change.second, output->layers());
          });
+}
+
+bool is_well_formed(const DarkSpell& dark) {
+  return ShowTime() <= dark.from && dark.from <= dark.until && dark.until <= kEndOfTime;
+}
+
+void note_dark_bookings(ScheduleState& state, FrameNumber stopped, ShowTime now) {
+  if (!has_booking_in(state, stopped, state.rate.frame_from(now))) return;
+  state.adoption.dark = {state.rate.capture(stopped), now};
+}
+
+void forget_dark_bookings(ScheduleState& state, FrameNumber tick) {
+  std::optional<DarkSpell>& dark = state.adoption.dark;
+  if (dark && std::chrono::abs(state.rate.capture(tick) - dark->until) > kDarkSpellLife) dark.reset();
+}
+
+FrameNumber first_frame_to_review(const ScheduleState& state, FrameNumber usual) {
+  const std::optional<DarkSpell>& dark = state.adoption.dark;
+  return dark ? std::min(usual, state.rate.frame_from(dark->from) - 1) : usual;
 }
 
 void restart_adoption(ScheduleState& state, FrameNumber first_tick) {

@@ -40,6 +40,16 @@ struct Instalment {
   std::uint32_t outputs = 0;  ///< The version is adopted once so many have been listed.
 };
 
+/// A source that an output's level has, and may no longer have.
+struct Misfit {
+  Id output{};
+  Level level = 0;
+  Id source{};
+  Id replacement{};
+
+  auto operator<=>(const Misfit&) const = default;
+};
+
 /// The first entry. From here on, only commands that this version has judged count. It never fails.
 struct Adopt {
   std::uint64_t version = 0;
@@ -56,16 +66,11 @@ struct Adopt {
   /// Neither a cancel nor a former follower undoes what this version sweeps away. In the ticks that releases
   /// before 6.0.0 stored it reads as false, so they give what they gave.
   bool is_final = true;
-};
-
-/// A source that an output's level has, and may no longer have.
-struct Misfit {
-  Id output{};
-  Level level = 0;
-  Id source{};
-  Id replacement{};
-
-  auto operator<=>(const Misfit&) const = default;
+  /// Of the outputs that it lists: the sources that files have removed, and added again, since the version
+  /// that it follows. A later source of that name is another.
+  std::set<Misfit> replaced;
+  std::optional<std::uint64_t> turnover;  ///< Turnover::count. Releases up to 6.0.0 gave none.
+  ShowTime applied_at;                    ///< As in Show.
 };
 
 /// The second, from a router that has seen the first committed. No command since can have made a new misfit
@@ -78,16 +83,26 @@ struct Review {
   bool has_more = false;  ///< There are too many misfits for one entry, so another must follow.
 };
 
+/// A time in which the schedule did not run, and bookings fell due.
+struct DarkSpell {
+  ShowTime from;
+  ShowTime until;
+};
+bool is_well_formed(const DarkSpell& dark);
+
 /// The part of a production's state that says which version it follows.
 struct Adoption {
   std::uint64_t version = 0;
   /// The Show::digest by whose settings the outputs are made, from each frame on. Empty before the first
   /// Adopt.
   std::map<FrameNumber, std::uint64_t> files;
-  std::optional<FrameNumber> reviewed;  ///< The tick of this version's Review.
-  std::vector<std::string> objections;  ///< Once there is one, they stay until the next version.
-  std::optional<Adopt> coming;          ///< The instalments so far, of a later version.
-  bool is_final = false;                ///< As in Adopt.
+  std::optional<FrameNumber> reviewed;    ///< The tick of this version's Review.
+  std::vector<std::string> objections;    ///< Once there is one, they stay until the next version.
+  std::optional<Adopt> coming;            ///< The instalments so far, of a later version.
+  bool is_final = false;                  ///< As in Adopt.
+  std::optional<std::uint64_t> turnover;  ///< Likewise.
+  /// A file that was forced meanwhile ends those bookings whole, so the cuts before them are kept a while.
+  std::optional<DarkSpell> dark;
 
   /// Zero before the first Adopt.
   std::uint64_t file_at(FrameNumber frame) const;
@@ -106,6 +121,13 @@ void apply(ScheduleState& state, FrameNumber tick, const Review& review);
 bool is_leaving(const ScheduleState& state, const JudgedCommand& judged);
 /// Whether it names any of that output's sound levels.
 bool names_sound(const Sources& sources, std::size_t layers);
+
+/// Call it as a generation begins at `now`, from a schedule that stopped before the frame `stopped`.
+void note_dark_bookings(ScheduleState& state, FrameNumber stopped, ShowTime now);
+/// The routers have had time to adopt whatever was forced in the dark.
+void forget_dark_bookings(ScheduleState& state, FrameNumber tick);
+/// `usual`, or the frame before a dark spell, if that is earlier. A new file may have to go back so far.
+FrameNumber first_frame_to_review(const ScheduleState& state, FrameNumber usual);
 
 /// A new generation may have another rate or time, and has nothing on air that an older file made.
 void restart_adoption(ScheduleState& state, FrameNumber first_tick);

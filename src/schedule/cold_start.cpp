@@ -42,6 +42,7 @@ VolumeId volume_of(const Generation& generation) {
 bool begin_generation(Ledger& ledger, const Generation& fresh, Rate rate, FrameNumber first) {
   const ShowTime now = rate.capture(first);
   begin_volume(ledger.state, volume_of(fresh), ledger.next, now);
+  note_dark_bookings(ledger.state, ledger.next, now);
   VolumeHead& volume = ledger.state.log.volumes.back();
   volume.era = fresh.era;
   // An order may start from a disk that lags or is empty, so the volume before may have gone on elsewhere.
@@ -56,6 +57,14 @@ bool begin_generation(Ledger& ledger, const Generation& fresh, Rate rate, FrameN
   if (is_far_ahead) wind_back(ledger, first);
   ledger.begin(fresh, std::max(first, ledger.next));
   return is_far_ahead;
+}
+
+std::optional<ShowTime> resumed_from(const Ledger& ledger) {
+  const ScheduleState& state = ledger.state;
+  if (state.log.volumes.empty() || ledger.next > ledger.first + state.rate.frames_in(30s))
+    return std::nullopt;
+  // An earlier release's schedule has no log that says when.
+  return ledger.ancestors.empty() ? ShowTime() : std::max(state.log.volumes.back().from, ShowTime(1s));
 }
 
 }  // namespace framelock::schedule

@@ -15,4 +15,8 @@ VolumeId volume_of(const Generation& generation);
 /// Its seats are left to the caller. Returns whether it was far past, and has been wound back.
 bool begin_generation(Ledger& ledger, const Generation& fresh, Rate rate, FrameNumber first);
 
+/// For a generation's first 30 s: when the schedule that it began from had stopped, or zero if there was
+/// none.
+std::optional<ShowTime> resumed_from(const Ledger& ledger);
+
 }  // namespace framelock::schedule

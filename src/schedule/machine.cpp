@@ -41,8 +41,10 @@ void tidy(ScheduleState& state, FrameNumber tick) {
   // A cold start moves `remembers` past answers that are still kept, and whose takes still set the order.
   FrameNumber oldest_press = std::min(tick, state.remembers);
   for (const auto& answer : state.answers) oldest_press = std::min(oldest_press, answer.second.pressed);
+  forget_dark_bookings(state, tick);
+  const FrameNumber history = first_frame_to_review(state, tick - state.rate.frames_in(kHistory));
   for (auto& [id, output] : state.outputs) {
-    output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, tick - state.rate.frames_in(kHistory)));
+    output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, history));
     std::erase_if(output.previews, [&](const Previewed& preview) { return preview.until <= tick; });
     // Any command that these could overtake was pressed so long ago that it is unknown.
     std::erase_if(output.last_commands, [&](const auto& last) {
@@ -180,7 +182,7 @@ bool is_in_use(const ScheduleState& state, const CommandId& id, FrameNumber pres
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
          is_frame(state.leases.unlisted_at.value_or(0)) && is_well_formed(state.seats) &&
-         is_well_formed(state.log) &&
+         is_well_formed(state.log) && is_well_formed(state.adoption.dark.value_or(DarkSpell{})) &&
          std::ranges::all_of(state.outputs, [](const auto& output) { return is_sound(output.second); }) &&
          std::ranges::all_of(state.answers,
                              [](const auto& answer) { return is_frame(answer.second.pressed); });

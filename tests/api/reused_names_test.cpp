@@ -58,6 +58,15 @@ TEST_F(ReusedNames, EachTeamHasOnlyItsOwnProduction) {
   EXPECT_THROW(desk.admit(MonoTime(), "early", 1), ApiError);
 }
 
+TEST_F(ReusedNames, ATokenOfAProductionThatEndedUncountedIsNotForTheNext) {
+  grants["before"] = {"before", {"gallery"}};
+  apply(false);
+  EXPECT_THAT(who_sees_the_gallery(), ElementsAre("before"));
+  issue({"after", {"gallery"}});
+  apply(true);
+  EXPECT_THAT(who_sees_the_gallery(), ElementsAre("after"));
+}
+
 TEST_F(ReusedNames, ATokenKeepsItsOtherProductions) {
   apply(true);
   issue({"both", {"gallery", "world"}});

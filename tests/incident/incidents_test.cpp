@@ -3,11 +3,13 @@
 
 #include <regex>
 
+#include "access/grant_in_show.h"
 #include "incident/context.h"
 #include "incident/incident_log.h"
 #include "incident/scene.h"
 #include "incident/wording.h"
 #include "show/setting.h"
+#include "show/version.h"
 
 namespace framelock {
 namespace {
@@ -504,6 +506,23 @@ TEST_F(TwoFaults, ARouterThatRestartsIsNotBlamedForAVenueThatItFindsDead) {
   miss({"london/r3"}, {"v1"}, 60, 200);
   EXPECT_THAT(titles(100), ElementsAre("Venue down: v1", "Router down: london/r3"));
   EXPECT_EQ(at(100)[1].end, kDawn + 60s);
+}
+
+TEST_F(TwoFaults, AProductionIsToldNothingOfAnEarlierOneOfItsName) {
+  const std::string with_news = small_show() + "[[production]]\nname = \"news\"\noutputs = 1\n";
+  const ShowFile early = pack_show_text(with_news);
+  const ShowFile between = pack_show_text(small_show(), &early);
+  const ShowFile late = pack_show_text(with_news, &between);
+  Grant grant{.productions = {"news"}};
+  bind_to_productions(grant, late.pins);
+  const IncidentQuery news{.productions = grant.sights(),
+                           .least_additions = least_additions(*read_show({.file = late}), grant)};
+  show = read_show({.file = early});
+  kill({"v1"}, 10, 20);
+  EXPECT_THAT(titles(30), ElementsAre("Venue down: v1"));
+  EXPECT_THAT(titles(30, news), ElementsAre());
+  show = read_show({.file = late});
+  EXPECT_THAT(titles(30, news), ElementsAre("Venue down: v1"));
 }
 
 TEST_F(TwoFaults, ATroubleThatOutlastsItsSeemingCauseIsOneOfItsOwn) {

@@ -112,7 +112,33 @@ TEST_F(KeptDefaultsOfAShow, OutputsKeepTheirNumbers) {
   apply(production("b", 1));
   EXPECT_THAT(numbered(desk().outputs), ElementsAre("free", "free", "b/out1"));
   apply(production("b", 1) + production("c", 1));
-  EXPECT_THAT(numbered(desk().outputs), ElementsAre("c/out1", "free", "b/out1"));
+  EXPECT_THAT(numbered(desk().outputs), ElementsAre("free", "free", "b/out1", "free", "c/out1"));
+  apply(production("a", 1) + production("b", 1) + production("c", 1));
+  EXPECT_THAT(numbered(desk().outputs), ElementsAre("a/out1", "free", "b/out1", "free", "c/out1"));
+}
+
+TEST_F(KeptDefaultsOfAShow, OnceThePlainNumbersHaveRunOutTheOneThatHasBeenFreeLongestIsTaken) {
+  const std::string many = production("x", 500) + production("y", 500) + production("z", 20);
+  found(production("a", 1) + production("b", 1) + production("c", 1) + many);
+  apply(production("a", 1) + production("c", 1) + many);
+  apply(production("c", 1) + many);
+  apply(production("d", 1) + many);
+  EXPECT_THAT(numbered({desk().outputs.begin(), desk().outputs.begin() + 3}),
+              ElementsAre("free", "d/out1", "free"));
+  apply(production("d", 4) + many);
+  EXPECT_THAT(numbered({desk().outputs.begin(), desk().outputs.begin() + 3}),
+              ElementsAre("d/out2", "d/out1", "d/out3"));
+  EXPECT_EQ(desk().outputs.size(), kPlainNumbers + 1);
+  EXPECT_THAT(desk().output_history.reused, ElementsAre(1, 0, 2));
+}
+
+TEST_F(KeptDefaultsOfAShow, AVersionThatKeptNoNumbersIsTheSameFileAndThenKeepsThem) {
+  found(production("a", 1) + production("b", 1));
+  file.pins.defaults.cameras.clear();
+  file.pins.defaults.outputs.clear();
+  EXPECT_EQ(pack_show_text(file.text, &file), file);
+  apply(production("a", 2) + production("b", 1));
+  EXPECT_THAT(numbered(desk().outputs), ElementsAre("a/out1", "b/out1", "a/out2"));
 }
 
 TEST_F(KeptDefaultsOfAShow, CamerasKeepTheirNumbersAndANewDeskHasTheSame) {

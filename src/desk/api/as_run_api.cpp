@@ -5,7 +5,6 @@
 #include <charconv>
 
 #include "access/grant_in_show.h"
-#include "catalogue/era.h"
 #include "desk/api/as_run_text.h"
 #include "desk/api/token_scope.h"
 #include "schedule/fallback.h"
@@ -122,8 +121,7 @@ void AsRunApi::get(const http::Request& request, const std::string& token_hash, 
   reading->token_hash = token_hash;
   reading->slot = slots_;
   reading->request.partial = query.integer("partial", 1, 0) == 1;
-  for (const auto& [name, added] : least_additions(show, grant))
-    reading->request.least_eras[name] = first_era(added);
+  reading->request.least_eras = least_eras(show, grant);
   AsRunQuery& wanted = reading->request.query;
   wanted = {read_search(show, grant, query), true, read_cursor(query),
             static_cast<std::size_t>(query.integer("limit", kMaxPageCuts, kUsualPageCuts))};

@@ -18,7 +18,9 @@ constexpr std::size_t kMostShapeBytes = 8 << 10;
 constexpr std::size_t kMostMisfits = 512;
 
 /// Lists as many as fit of the outputs that the state has yet to be told of. Returns whether that was all.
-bool list_outputs(const Show& show, const Production& production, const ScheduleState& state, Adopt& adopt) {
+/// `turnover` is that of the version which the state has.
+bool list_outputs(const Show& show, const Production& production, const ScheduleState& state,
+                  std::uint64_t turnover, Adopt& adopt) {
   const std::optional<Adopt>& coming = state.adoption.coming;
   adopt.instalment = {state.adoption.version, static_cast<std::uint32_t>(production.outputs.size())};
   std::size_t bytes = 0;
@@ -30,6 +32,9 @@ bool list_outputs(const Show& show, const Production& production, const Schedule
         state.outputs.at(output).removals == show.outputs.at(output).removals)
       shape = {};
     bytes += encode(shape).size() + sizeof(Id) + sizeof(SoundRules);
+    std::set<Misfit> replaced = find_replaced(show, show.outputs.at(output), state, state.changed, turnover);
+    bytes += encode(replaced).size();
+    adopt.replaced.merge(replaced);
   }
   return true;
 }
@@ -180,7 +185,13 @@ void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumbe
       adopt.cold = std::max(adopt.cold,
                             start_of_upstream_levels(*before, show, production, node_.timebase().show(now)));
     adopt.objections = objections(show);
-    offered_version_ = list_outputs(show, production, member_.state(), adopt) ? show.version : 0;
+    adopt.turnover = show.turnover.count;
+    adopt.applied_at = show.applied_at;
+    // An earlier release's schedule does not say.
+    const Show* const last = show_numbered(adoption().version);
+    const std::uint64_t turnover =
+        adoption().turnover.value_or((last != nullptr ? *last : show).turnover.count);
+    offered_version_ = list_outputs(show, production, member_.state(), turnover, adopt) ? show.version : 0;
     offered_frame_ = adopt.cold;
     has_objected_ = !adopt.objections.empty();
     offered_ = tick;

@@ -7,6 +7,7 @@
 #include "node/seatings.h"
 #include "router/production/uses.h"
 #include "router/router_plan.h"
+#include "schedule/cold_start.h"
 
 namespace framelock {
 namespace {
@@ -340,6 +341,8 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
     status.add("schedule_stopped_at_seconds", {{"production", name}},
                to_seconds(member_.state().rate.capture(member_.ledger().next).time_since_epoch()));
   }
+  if (const auto from = on_time(now) ? schedule::resumed_from(member_.ledger()) : std::nullopt)
+    status.add("schedule_resumed_from_seconds", {{"production", name}}, to_seconds(from->time_since_epoch()));
   if (!usher_.is_seated()) {
     if (asks_for_order(now)) status.alarm("start_needs_order", name, explain_order(now));
     return;

@@ -224,7 +224,8 @@ std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, Fram
     const Output* output = lookup(show.outputs, id);
     if (output == nullptr) continue;
     std::set<std::pair<Level, Id>> in_use;
-    for (auto cut = cut_in_force(held.cuts, from); cut != held.cuts.end(); ++cut) {
+    for (auto cut = cut_in_force(held.cuts, first_frame_to_review(state, from)); cut != held.cuts.end();
+         ++cut) {
       for (Level level = 0; const Id source : sources_to_fit(show, *output, cut->second))
         in_use.emplace(level++, source);
     }
@@ -235,6 +236,24 @@ std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, Fram
     }
   }
   return misfits;
+}
+
+std::set<Misfit> find_replaced(const Show& show, const Output& output, const ScheduleState& state,
+                               FrameNumber from, std::uint64_t turnover) {
+  std::set<Misfit> replaced;
+  const OutputState* held = lookup(state.outputs, output.id);
+  if (held == nullptr || turnover >= show.turnover.count) return replaced;
+  const Sources initial = initial_sources(output);
+  const auto check = [&](Level level, Id source) {
+    if (level < initial.size() && show.turnover.is_new_since(source, turnover))
+      replaced.insert({output.id, level, source, initial[level]});
+  };
+  for (auto cut = cut_in_force(held->cuts, first_frame_to_review(state, from)); cut != held->cuts.end();
+       ++cut) {
+    for (Level level = 0; const Id source : cut->second.cameras) check(level++, source);
+  }
+  for (const Previewed& preview : held->previews) check(preview.level, preview.source);
+  return replaced;
 }
 
 bool fits(const Show& show, const Command& command) {

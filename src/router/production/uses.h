@@ -10,6 +10,10 @@ namespace framelock {
 /// What the state holds from frame `from` on that `show` does not allow.
 std::set<Misfit> find_misfits(const Show& show, const ScheduleState& state, FrameNumber from);
 
+/// Likewise, what `show` has only as a later source of the same name than the file with that Turnover::count.
+std::set<Misfit> find_replaced(const Show& show, const Output& output, const ScheduleState& state,
+                               FrameNumber from, std::uint64_t turnover);
+
 /// Whether `show` allows every source that the command names. What it says of outputs and levels that the
 /// show lacks is left to the state machine.
 bool fits(const Show& show, const Command& command);
