@@ -56,8 +56,9 @@ void VersionsApi::post(const http::Request& request, const Grant& grant, const h
   if (!file || file->text.empty())
     reject("body", "it must be a signed show file, as `framelock apply` makes it");
   if (file->approval.signers_version < kWireVersion) {
-    const ApplyAnswer refusal{ApplyResult::kRefused, desk_.show()->version, {kEarlierProgram}};
-    return reply(http::json_response(200, report_answer(*desk_.show(), refusal)));
+    const Show& show = *context_.desk_handle.show();
+    return reply(http::json_response(
+        200, report_answer(show, {ApplyResult::kRefused, show.version, {kEarlierProgram}})));
   }
   desk_.apply(*std::move(file), [this, reply](const ApplyAnswer& answer) {
     context_.thread.post([reply, answer, show = desk_.shared_show()] {
