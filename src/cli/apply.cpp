@@ -500,6 +500,12 @@ void order_catalogue_if_it_waits(const DeskClient& desk, const std::string& prod
   const json answer = post_file(desk, order);
   // If its routers do not answer, the production does not start either, and that names them.
   if (answer["result"] == "refused") refuse(answer["objections"], "");
+  if (answer["result"] == "unknown") {
+    fmt::print(
+        stderr,
+        "Two of that version's routers for the catalogue must answer. If they are lost, apply a file that "
+        "names others, with --force --start-catalogue.\n");
+  }
   if (answer["result"] != "applied") return;
   note_version(show->secrets, {key.id, answer["version"], order});
   await_version_at_desk(desk, answer["version"]);

@@ -118,8 +118,6 @@ std::optional<LostVersion> find_lost_version(const DeskClient& desk, const Versi
   std::optional<LostVersion> lost;
   for (const auto& [name, node] : versions_at(desk)) {
     if (node.number <= known.number || !is_credible(node.number, known.number)) continue;
-    if (node.role == "router")
-      return std::nullopt;  // That is on its way to the desk, and overtakes the order.
     if (!lost || node.number > lost->number) lost = {name, node.number, node.endings_hash != endings};
   }
   return lost;

@@ -16,7 +16,7 @@ void print_spread(const DeskClient& desk, std::uint64_t number, const Show& show
 bool has_no_version(const DeskClient& desk);
 /// The highest that any node runs, and at least `known`.
 std::uint64_t highest_version(const DeskClient& desk, std::uint64_t known);
-/// What gateways and receivers hold that is later than all that an order has to go by.
+/// A later version than all that an order has to go by, such as a gateway holds after a restore.
 struct LostVersion {
   std::string holder;
   std::uint64_t number = 0;

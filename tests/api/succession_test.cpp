@@ -3,6 +3,8 @@
 // again.
 #include "show/succession.h"
 
+#include <fmt/format.h>
+
 #include <random>
 
 #include "access/grant_in_show.h"
