@@ -10,13 +10,25 @@ void keep_endings(Pins& pins, const Pins& other) {
   for (const auto& [name, count] : other.endings) pins.endings[name] = std::max(pins.endings[name], count);
 }
 
-/// Panels have been set up by the later numbers. Reading a file fits them to what that file has.
-void take_numbers(KeptDefaults& defaults, const KeptDefaults& later) {
-  if (later.cameras.empty()) return;
-  defaults.cameras = later.cameras;
-  defaults.outputs = later.outputs;
-  defaults.camera_history = later.camera_history;
-  defaults.output_history = later.output_history;
+std::vector<Id> outputs_of(const Show& show) {
+  std::vector<Id> ids;
+  ids.reserve(show.outputs.size());
+  for (const auto& [id, output] : show.outputs) ids.push_back(id);
+  return ids;
+}
+
+/// Panels have been set up by the later numbers. To them the file is the next after the later one.
+void take_numbers(ShowFile& file, const ShowFile& later) {
+  const std::filesystem::path origin = LocalSettings{}.origin;
+  const KeptDefaults& was = later.pins.defaults;
+  if (was.cameras.empty() || why_unreadable(file, origin) || why_unreadable(later, origin)) return;
+  const ShowPtr from = read_show({.file = later});
+  const ShowPtr to = read_show({.file = file});
+  KeptDefaults& now = file.pins.defaults;
+  now.cameras = keep_numbers(was.cameras, was.camera_history, to->camera_order);
+  now.outputs = keep_numbers(was.outputs, was.output_history, outputs_of(*to));
+  now.camera_history = history_after(was.camera_history, *from, was.cameras, now.cameras);
+  now.output_history = history_after(was.output_history, *from, was.outputs, now.outputs);
 }
 
 }  // namespace
@@ -33,13 +45,14 @@ Version newest_of(const Version& at_hand, const std::optional<Version>& noted) {
 
 Version taken_back(const Version& at_hand, const std::optional<Version>& noted) {
   const Version newest = newest_of(at_hand, noted);
+  if (newest.number == at_hand.number) return at_hand;
   Version version = at_hand;
   version.number = newest.number;
   Pins& pins = version.file.pins;
   pins.token_series = newest.file.pins.token_series;
   pins.endings = newest.file.pins.endings;
   pins.additions = std::max(pins.additions, newest.file.pins.additions);
-  take_numbers(pins.defaults, newest.file.pins.defaults);
+  take_numbers(version.file, newest.file);
   return version;
 }
 

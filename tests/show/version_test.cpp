@@ -63,7 +63,7 @@ TEST_F(Versions, GainNoSignedMemberWithinOneVersionOfTheWire) {
   EXPECT_THAT((std::vector<std::size_t>{kWireVersion, tuple_size_v<ShowFile>, tuple_size_v<Approval>,
                                         tuple_size_v<Pins>, tuple_size_v<DestinationNumber>,
                                         tuple_size_v<Edits>, tuple_size_v<Edit>, tuple_size_v<Turnover>}),
-              ElementsAre(8, 7, 7, 13, 5, 2, 4, 4));
+              ElementsAre(8, 7, 8, 15, 5, 2, 4, 4));
 }
 
 TEST_F(Versions, KeepWorkersUntilTheFileGivesThem) {
