@@ -37,9 +37,9 @@ void TokenSync::adopt(TokenTable table) {
   next_round_ = MonoTime::min();
 }
 
-bool TokenSync::has_table(Id router) const {
+bool TokenSync::has_table(MonoTime now, Id router) const {
   const Partner* partner = lookup(partners_, router);
-  return router == node_.self().id || (partner != nullptr && partner->has_table);
+  return router == node_.self().id ? !may_be_replaced(now) : partner != nullptr && partner->has_table;
 }
 
 void TokenSync::note_everywhere() {
@@ -100,7 +100,7 @@ void TokenSync::answer(MonoTime now, Id asker, const TokenQuestion& question) {
   // The question goes back at the next round and no sooner, or two that differ would keep each other asking.
   partners_[asker].has_news |= differs;
   const TokenAnswer answer{question.asked, now < confirmed_until_,
-                           differs ? std::optional(known_.shared) : std::nullopt};
+                           differs ? std::optional(known_.shared) : std::nullopt, may_be_replaced(now)};
   node_.send(now, asker, Topic::kTokens, TokenMessage(answer), differs ? Haste::kUrgent : Haste::kRoutine);
 }
 
@@ -108,9 +108,9 @@ void TokenSync::take(MonoTime now, Id from, const TokenAnswer& answer) {
   if (answer.table) merge(*answer.table);
   Partner* partner = lookup(partners_, from);
   if (partner == nullptr || !partner->is_witness || answer.asked > now) return;
-  partner->has_table |= !answer.table && answer.asked >= partner->first_asked;
+  partner->has_table |= !answer.table && !answer.may_be_replaced && answer.asked >= partner->first_asked;
   const auto has_reached = [&](const auto& entry) {
-    return std::ranges::count_if(entry.second.routers, [&](Id router) { return has_table(router); }) >= 2;
+    return std::ranges::count_if(entry.second.routers, [&](Id router) { return has_table(now, router); }) >= 2;
   };
   if (!is_everywhere_ && std::ranges::all_of(node_.show().productions, has_reached)) note_everywhere();
   if (node_.self().role == Role::kDesk && !answer.is_confirmed) return;

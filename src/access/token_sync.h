@@ -25,6 +25,7 @@ struct TokenAnswer {
   /// This router has lately agreed with another, so it cannot have missed what two of the three knew.
   bool is_confirmed = false;
   std::optional<TokenTable> table;  ///< If its digest is not the asker's.
+  bool may_be_replaced = false;     ///< Others may run one of its productions, out of its reach.
 };
 
 /// Topic::kTokens.
@@ -62,6 +63,8 @@ class TokenSync {
   // Set these before the node's threads start.
   /// Called on each slow beat, and as soon as the table has changed.
   std::function<void()> on_round = [] {};
+  /// As in TokenAnswer.
+  std::function<bool(MonoTime)> may_be_replaced = [](MonoTime /*now*/) { return false; };
   std::function<void(const Show&)> on_new_show = [](const Show& /*show*/) {};
 
  private:
@@ -74,7 +77,7 @@ class TokenSync {
     bool has_table = false;         ///< It has said that its table is the present one.
   };
 
-  bool has_table(Id router) const;
+  bool has_table(MonoTime now, Id router) const;
   void note_everywhere();
   void merge(const TokenTable& table);
   void adopt(TokenTable table);

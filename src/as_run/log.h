@@ -29,6 +29,8 @@ class AsRunLog {
   bool follows_another_log(Id production) const { return followed_.at(production).follows_another_log; }
   /// Whether the rows of what is acknowledged now are sure to be kept.
   bool has_room(MonoTime now) const { return waiting_.has_room(now); }
+  /// `ended` is as in LogIndex::unleased, or empty while the router holds the lease.
+  void note_lease(const std::string& production, std::optional<ShowTime> ended);
   /// Takes Topic::kAsRun. False if it makes no sense.
   bool on_message(MonoTime now, const Message& message);
   /// Call it in each turn, after `follow`.
@@ -89,6 +91,7 @@ class AsRunLog {
   std::map<Id, Followed> followed_;  ///< By production.
   ShowPtr show_;
   std::set<std::string> unstarted_;              ///< As in LogIndex.
+  std::map<std::string, ShowTime> unleased_;     ///< Likewise.
   std::shared_ptr<const DiskHoldings> on_disk_;  ///< As last looked at.
   std::uint64_t first_edition_;
   bool may_lack_rows_ = true;  ///< Something has changed since it last found none to copy.

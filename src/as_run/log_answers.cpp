@@ -59,12 +59,21 @@ bool AsRunLog::awaits_upgrade() const {
 }
 
 /// A router is told all about the logs that it keeps, and a desk about those that it searches.
+void AsRunLog::note_lease(const std::string& production, std::optional<ShowTime> ended) {
+  if (ended) {
+    unleased_[production] = *ended;
+  } else {
+    unleased_.erase(production);
+  }
+}
+
 LogIndex AsRunLog::index_for(Id asker, const AsRunSearch& search) const {
   LogIndex index{.holdings = holdings(), .left = left_volumes(), .unstarted = unstarted_};
   const bool is_search = show_->nodes.at(asker).role == Role::kDesk;
   std::set<std::string> in_full = search.productions;
   if (is_search) {
     index.eras = eras_heard_of(node_);
+    index.unleased = unleased_;
     in_full = kept_by(*show_, volumes_.all(), node_.self().id);
     for (const auto& [id, held] : index.holdings.volumes) in_full.insert(held.production.name);
     std::erase_if(in_full, [&](const std::string& production) { return !is_sought(search, production); });

@@ -58,6 +58,9 @@ struct LogIndex {
   /// The productions that it has seen come into the show, and that have yet to start.
   std::set<std::string> unstarted;
   std::map<std::string, std::uint64_t> eras;  ///< By production, the latest order that it has heard of.
+  /// The productions for which it has a seat and no right to answer, with when it last had that. Since then,
+  /// other routers may have been logging them.
+  std::map<std::string, ShowTime> unleased;
 };
 
 /// The volume's rows before this time are too old to be kept.

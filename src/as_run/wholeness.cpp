@@ -53,6 +53,16 @@ class Testimony {
     return is_followed;
   }
 
+  /// Whether one of its routers knows that no others had taken it over by the end of the search.
+  bool know_of_no_rival(const Production& production) const {
+    return std::ranges::any_of(production.routers, [&](Id router) {
+      const LogIndex* index = lookup(answers_, router);
+      if (index == nullptr) return false;
+      const ShowTime* ended = lookup(index->unleased, production.name);
+      return ended == nullptr || *ended >= aired_until(production.name);
+    });
+  }
+
   bool have_all_rows(const Volume& volume) const {
     RowRuns held;
     std::vector<VolumeHead> accounts;
@@ -181,7 +191,8 @@ std::vector<std::string> doubted_productions(const Show& show, const AsRunQuery&
   const Testimony routers(show, query, asked, answers);
   std::set<std::string> unsure;
   for (const auto& [id, production] : show.productions) {
-    if (!routers.know_all_volumes(production)) unsure.insert(production.name);
+    if (!routers.know_all_volumes(production) || !routers.know_of_no_rival(production))
+      unsure.insert(production.name);
   }
   for (const auto& [id, volume] : routers.volumes()) {
     if (!routers.has_left(volume) && !routers.have_all_rows(volume)) unsure.insert(volume.production);

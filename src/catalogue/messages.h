@@ -71,6 +71,7 @@ struct EraRequest {
   Ticket ticket{};              ///< That one, once it is on disk.
   bool is_ordered = false;      ///< An engineer has ordered a start since `era`.
   Id survivor{};                ///< As in that StartOrder.
+  std::uint64_t has_won = 0;    ///< The voters have shut out the eras before this one.
 };
 
 /// Topic::kEra.
@@ -78,6 +79,7 @@ struct EraReply {
   Id production{};
   Era era;                   ///< The latest on record. Its number is zero if there is none.
   std::uint64_t called = 0;  ///< The one for which tickets are wanted, if any.
+  bool wants_bid = false;    ///< That era lacks only the voters' promise.
 };
 
 /// Topic::kAdoptionRequest.

@@ -349,7 +349,6 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
   }
   mark_applied(options.file, next.file, key.id, number);
   note_version(show.secrets, {key.id, number, next.file});
-  if (options.force) outwait_silent_routers(stranding.silence);
   for (const std::string& production : stranding.productions) {
     if (options.force) {
       order_start(desk, production, stranding.survivors[production], false);

@@ -11,6 +11,7 @@
 #include "drill/file/drill_file.h"
 #include "show/setting.h"
 #include "sim/show/change_storm.h"
+#include "sim/show/forced_move_storm.h"
 #include "sim/show/play.h"
 #include "sim/show/scenarios.h"
 
@@ -18,6 +19,7 @@ namespace framelock {
 namespace {
 
 constexpr std::string_view kChanges = "changes";
+constexpr std::string_view kForcedMoves = "forced-moves";
 
 struct Options {
   std::string what;
@@ -68,18 +70,18 @@ void for_each_seed(const Options& options, std::uint64_t first,
 }
 
 /// These are no drills, since what happens in them depends on what they are answered.
-void simulate_changes(const Options& options) {
+void simulate_storms(const Options& options, sim::ChangeStormOutcome (*play)(std::uint64_t seed)) {
   sim::ChangeStormOutcome all;
   std::uint64_t failed = 0;
   std::mutex mutex;
   for_each_seed(options, options.overrides.seed.value_or(1), [&](std::uint64_t seed) {
-    const sim::ChangeStormOutcome outcome = sim::play_change_storm(seed);
+    const sim::ChangeStormOutcome outcome = play(seed);
     const std::scoped_lock lock(mutex);
     for (const auto& [what, count] : outcome.counts) all.counts[what] += count;
     if (options.runs == 1) fmt::print("{}\n", fmt::join(outcome.story, "\n"));
     if (outcome.complaints.empty()) return;
     ++failed;
-    fmt::print("FAILED: framelock simulate {} --seed {}\n- {}\n", kChanges, seed,
+    fmt::print("FAILED: framelock simulate {} --seed {}\n- {}\n", options.what, seed,
                fmt::join(outcome.complaints, "\n- "));
     std::fflush(stdout);
   });
@@ -90,7 +92,8 @@ void simulate_changes(const Options& options) {
 
 void simulate(const Options& options) {
   spdlog::set_level(options.log ? spdlog::level::debug : spdlog::level::off);
-  if (options.what == kChanges) return simulate_changes(options);
+  if (options.what == kChanges) return simulate_storms(options, sim::play_change_storm);
+  if (options.what == kForcedMoves) return simulate_storms(options, sim::play_forced_move_storm);
   const sim::Scenario* scenario = lookup(sim::kScenarios, options.what);
   const std::string file = scenario == nullptr ? read_text_file(options.what) : "";
   const auto text_for = [&](std::uint64_t seed) {
@@ -132,6 +135,7 @@ void add_simulate(CLI::App& app) {
   std::string help = "A drill file, or a kind of random drill:";
   for (const auto& [kind, scenario] : sim::kScenarios) help += " " + kind;
   help += fmt::format("; or \"{}\", for shows whose file keeps changing", kChanges);
+  help += fmt::format("; or \"{}\", for moves off a hub that is only cut off", kForcedMoves);
   command->add_option("WHAT", options->what, help)->required();
   command->add_option("--seed", options->overrides.seed, "The first run's seed")
       ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 62));

@@ -109,10 +109,9 @@ void add_start(CLI::App& app) {
   const CLI::Option* production = command->add_option("production", "Such as world")->required();
   command->callback([=] {
     const auto name = production->as<std::string>();
-    const Attendance attendance = find_attendance(*desk, name);
+    const std::string survivor = find_lone_survivor(*desk, name);
     order_catalogue_if_it_waits(*desk, name);
-    outwait_silent_routers(attendance.silence);
-    order_start(*desk, name, attendance.lone_survivor, as_json->count() > 0);
+    order_start(*desk, name, survivor, as_json->count() > 0);
   });
 }
 

@@ -7,7 +7,6 @@
 
 #include "catalogue/state.h"
 #include "io/platform.h"
-#include "router/production/isolation.h"
 
 namespace framelock {
 namespace {
@@ -19,7 +18,6 @@ constexpr Duration kCataloguePatience = 8s;
 struct Roll {
   std::set<std::string> known;
   std::set<std::string> answering;
-  std::set<std::string> silent_gateways;
   std::map<std::string, std::set<std::string>> silent_seats;  ///< By schedule.
   std::map<std::string, std::set<std::string>> answering_seats;
 };
@@ -30,8 +28,6 @@ Roll call_roll_once(const DeskClient& desk, std::set<std::string> have_answered)
   for (const json& node : status.at("nodes")) {
     roll.known.insert(node.at("name"));
     if (node.at("up") == true) roll.answering.insert(node.at("name"));
-    if (node.at("role") == "venue" && !roll.answering.contains(node.at("name")))
-      roll.silent_gateways.insert(node.at("name"));
   }
   for (const json& node : status.at("nodes")) {
     for (const json& seat : node.at("metrics")) {
@@ -92,27 +88,9 @@ bool does_catalogue_wait(const DeskClient& desk) {
   return false;
 }
 
-Attendance find_attendance(const DeskClient& desk, const std::string& production) {
+std::string find_lone_survivor(const DeskClient& desk, const std::string& production) {
   Roll roll = call_roll(desk);
-  Attendance attendance{survivor_in(roll, production)};
-  if (roll.silent_seats[production].size() >= 2)
-    attendance.silence = {real_platform().now(), roll.silent_gateways};
-  return attendance;
-}
-
-void outwait_silent_routers(const Silence& silence) {
-  if (!silence.since) return;
-  fmt::print(
-      stderr,
-      "The silent routers may only be cut off. Waiting {} s, until they would acknowledge nothing more.\n",
-      Isolation::kGrace / 1s);
-  if (!silence.gateways.empty()) {
-    fmt::print(stderr,
-               "These venues are silent too: {}. If one is cut off with those routers, they go on "
-               "acknowledging, so stop them.\n",
-               fmt::join(silence.gateways, ", "));
-  }
-  std::this_thread::sleep_for(*silence.since + Isolation::kGrace - real_platform().now());
+  return survivor_in(roll, production);
 }
 
 Stranding find_stranding(const DeskClient& desk, const Show& next) {
@@ -134,7 +112,6 @@ Stranding find_stranding(const DeskClient& desk, const Show& next) {
     if (silent.size() + removed.size() < 2 || std::ranges::count_if(production.wanted, may_answer) < 2)
       continue;
     stranding.productions.push_back(production.name);
-    if (silent.size() >= 2) stranding.silence = {real_platform().now(), roll.silent_gateways};
     stranding.losses.push_back(describe_loss(production.name, silent, removed));
   }
   const std::set<std::string>& silent = roll.silent_seats[std::string(catalogue::kName)];

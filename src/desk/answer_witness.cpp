@@ -13,6 +13,8 @@ constexpr const char* kEndedRecord = "show/answered-before";
 constexpr std::size_t kMostEnded = 1000;
 constexpr std::size_t kMostNamed = 32;
 constexpr Duration kAlarmLasts = 10min;
+/// Routers say nothing of a note that they do not lack.
+constexpr Duration kJudgedWithin = 30s;
 
 struct ActionWords {
   const Show& show;
@@ -57,10 +59,13 @@ void AnswerWitness::keep_as_ended(const schedule::Milestone& last) {
   records_.put(kEndedRecord, encode(ended_), {});
 }
 
-void AnswerWitness::note(Id production, const schedule::Milestone& answered) {
+void AnswerWitness::note(MonoTime now, Id production, const schedule::Milestone& answered) {
   schedule::Milestone& noted = note_[production];
   if (answered <= noted) return;
-  if (answered.generation.era != noted.generation.era) keep_as_ended(noted);
+  if (answered.generation.era != noted.generation.era && noted.commands > 0) {
+    keep_as_ended(noted);
+    replaced_[production] = {noted, std::exchange(acknowledged_[production], {}), now + kJudgedWithin};
+  }
   noted = answered;
   is_unsaved_ = true;
 }
@@ -80,10 +85,11 @@ void AnswerWitness::note_acknowledged(Id production, std::string command, FrameN
   if (last.size() > kMostNamed) last.pop_front();
 }
 
-void AnswerWitness::give_up(MonoTime now, Id production, std::span<const schedule::Milestone> lineage) {
+void AnswerWitness::give_up(MonoTime now, Id production, const std::deque<AcknowledgedCommand>& commands,
+                            std::span<const schedule::Milestone> lineage) {
   const bool began_afresh = lineage.size() == 1;
   std::vector<std::string> lost;
-  for (const AcknowledgedCommand& each : std::exchange(acknowledged_[production], {})) {
+  for (const AcknowledgedCommand& each : commands) {
     if (schedule::lacks(lineage, each.answered) ||
         (began_afresh && each.answered.generation != lineage.front().generation))
       lost.push_back(fmt::format("{} at frame {}", each.words, each.frame));
@@ -106,15 +112,20 @@ void AnswerWitness::on_inquiry(MonoTime now, Id router, const schedule::Inquiry&
                                schedule::Sighting sighting) {
   schedule::Milestone& noted = note_[inquiry.production];
   if (inquiry.correction && inquiry.correction->given_up == noted) {
-    give_up(now, inquiry.production, inquiry.correction->lineage);
+    give_up(now, inquiry.production, std::exchange(acknowledged_[inquiry.production], {}),
+            inquiry.correction->lineage);
     keep_as_ended(noted);
     noted = inquiry.correction->answered;
     is_unsaved_ = true;
   }
-  if (noted.generation == schedule::Generation{}) note(inquiry.production, inquiry.running);
+  Replaced& replaced = replaced_[inquiry.production];
+  if (inquiry.correction && inquiry.correction->given_up == replaced.note)
+    give_up(now, inquiry.production, std::exchange(replaced, {}).commands, inquiry.correction->lineage);
+  if (now >= replaced.until) replaced = {};
+  if (noted.generation == schedule::Generation{}) note(now, inquiry.production, inquiry.running);
   node_.send(now, router, Topic::kTestimony,
              schedule::Testimony{inquiry.production, inquiry.process, inquiry.sent,
-                                 node_.seatings().of(inquiry.production), noted, sighting},
+                                 node_.seatings().of(inquiry.production), noted, sighting, replaced.note},
              Haste::kPrompt);
 }
 

@@ -15,7 +15,7 @@ class AnswerWitness {
  public:
   AnswerWitness(Node& node, Records& records);
 
-  void note(Id production, const schedule::Milestone& answered);
+  void note(MonoTime now, Id production, const schedule::Milestone& answered);
   /// Whether a power cut would leave a note that covers it.
   bool has_saved(Id production, const schedule::Milestone& answered) const;
   /// The words for a command, which `note_acknowledged` takes once `note` has had the reply.
@@ -35,13 +35,20 @@ class AnswerWitness {
     std::string words;
     FrameNumber frame = 0;
   };
+  /// A note that a later era's has replaced, before routers had said whether they lack its commands.
+  struct Replaced {
+    schedule::Milestone note;
+    std::deque<AcknowledgedCommand> commands;
+    MonoTime until;
+  };
   struct GivenUpCommands {
     std::string list;
     MonoTime alarm_until;
   };
 
   void keep_as_ended(const schedule::Milestone& last);
-  void give_up(MonoTime now, Id production, std::span<const schedule::Milestone> lineage);
+  void give_up(MonoTime now, Id production, const std::deque<AcknowledgedCommand>& commands,
+               std::span<const schedule::Milestone> lineage);
 
   Node& node_;
   Records& records_;
@@ -50,6 +57,7 @@ class AnswerWitness {
   std::optional<Note> saving_;
   std::vector<schedule::Milestone> ended_;
   std::map<Id, std::deque<AcknowledgedCommand>> acknowledged_;  ///< The last few of each production.
+  std::map<Id, Replaced> replaced_;
   std::map<Id, GivenUpCommands> given_up_;
   bool is_unsaved_ = false;
   std::shared_ptr<std::atomic<bool>> has_save_ended_ = std::make_shared<std::atomic<bool>>(false);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalogue/era.h"
+#include "node/seatings.h"
 #include "show/sources.h"
 #include "wire/packed.h"
 
@@ -14,6 +16,9 @@ constexpr Duration kLongestRetry = 500ms;
 constexpr Duration kRetryOfDecided = 1s;
 /// Retries that fall due this close together share packets.
 constexpr Duration kBetweenRetries = 10ms;
+/// Routers answer a dated retry for 65 s.
+constexpr Duration kRetriedFor = 70s;
+constexpr std::size_t kMostUnsettled = 100'000;
 constexpr Duration kMostJitter = 10ms;
 /// Routers stop offering a command this long before the desk gives it up, and lets later ones go ahead.
 constexpr Duration kExpiryMargin = 250ms;
@@ -150,8 +155,9 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
     command.order.after = order_.waited_for_by(turn);
   }
   windows_[production].add(command);
-  in_flight_[turn] = {production, std::move(command), now + kAnswerTimeout, std::move(done),
-                      std::move(token_hash)};
+  const std::uint64_t* earlier_era = lookup(unsettled_eras_, key);
+  in_flight_[turn] = {production,      std::move(command),    now + kAnswerTimeout,
+                      std::move(done), std::move(token_hash), earlier_era != nullptr ? *earlier_era : node_.seatings().of(production).era};
 }
 
 void DeskCommands::number(MonoTime now, Press& press) {
@@ -215,8 +221,10 @@ void DeskCommands::send(MonoTime now, Id production, std::set<std::uint64_t> tur
   std::erase_if(turns, [&](std::uint64_t turn) { return !in_flight_.contains(turn); });
   for (const std::uint64_t turn : turns) {
     InFlight& flight = in_flight_.at(turn);
+    // Routers that have just started win their lease in a moment, and do not say so.
+    const bool comes_unasked = flight.is_decided && flight.why_unknown != Reason::kIsolated;
     flight.interval =
-        flight.is_decided ? kRetryOfDecided : std::clamp(2 * flight.interval, kFirstRetry, kLongestRetry);
+        comes_unasked ? kRetryOfDecided : std::clamp(2 * flight.interval, kFirstRetry, kLongestRetry);
     next_tries_.emplace(now + flight.interval, turn);
   }
   const Production* in_show = lookup(node_.show().productions, production);
@@ -273,7 +281,8 @@ void DeskCommands::on_replies(const Replies& replies) {
     });
   }
   const bool is_safe = replies.is_on_every_disk || witness_.has_saved(replies.production, replies.answered);
-  for (const Answer& answer : replies.answers) {
+  for (const Answer& given : replies.answers) {
+    const Answer answer = across_eras(given, replies.answered.generation.era);
     if (is_safe || answer.result == Result::kUnknown) {
       give(answer);
     } else if (const auto at = turns_.lower_bound({answer.key, 0});
@@ -297,10 +306,30 @@ void DeskCommands::note_decided(const CommandKey& key, Reason why_unknown) {
   }
 }
 
+Answer DeskCommands::across_eras(const Answer& answer, std::uint64_t era) const {
+  if (answer.result != Result::kRefused || !was_ordered(era)) return answer;
+  for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key; ++at) {
+    if (in_flight_.at(at->second).first_era < era) return {answer.key, Result::kUnknown, Reason::kReplaced};
+  }
+  return answer;
+}
+
+void DeskCommands::note_unsettled(const InFlight& flight) {
+  while (!unsettled_.empty() && (unsettled_.front().until < flight.expires - kAnswerTimeout || unsettled_.size() >= kMostUnsettled)) {
+    unsettled_eras_.erase(unsettled_.front().key);
+    unsettled_.pop_front();
+  }
+  const CommandKey key = key_of(flight.command);
+  if (unsettled_eras_.emplace(key, flight.first_era).second) unsettled_.push_back({key, flight.expires + kRetriedFor});
+}
+
 void DeskCommands::give(const Answer& answer) {
   std::vector<Done> waiting;
-  for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key;)
+  for (auto at = turns_.lower_bound({answer.key, 0}); at != turns_.end() && at->first == answer.key;) {
+    const InFlight& flight = in_flight_.at(at->second);
+    if (answer.result == Result::kUnknown) note_unsettled(flight);
     waiting.push_back(land((at++)->second));
+  }
   for (const Done& done : waiting) finish(answer, done);
 }
 
@@ -328,6 +357,7 @@ MonoTime DeskCommands::poll(MonoTime now) {
   while (!in_flight_.empty() && now >= in_flight_.begin()->second.expires) {
     const Answer none{key_of(in_flight_.begin()->second.command), Result::kUnknown,
                       in_flight_.begin()->second.why_unknown};
+    note_unsettled(in_flight_.begin()->second);
     answered_here_.emplace_back(none, land(in_flight_.begin()->first));
   }
   for (const auto& [answer, done] : std::exchange(answered_here_, {})) finish(answer, done);

@@ -37,6 +37,7 @@ class DeskCommands {
     MonoTime expires;
     Done done;
     std::string token_hash;
+    std::uint64_t first_era = 0;  ///< The production's, when the desk first had this command.
     Duration interval{};      ///< Between tries. Zero until the first.
     bool is_decided = false;  ///< Only its answer is still to come.
     Reason why_unknown = Reason::kNoAnswer;
@@ -47,6 +48,10 @@ class DeskCommands {
     Answer answer;
     Id production{};
     schedule::Milestone answered;
+  };
+  struct Unsettled {
+    CommandKey key;
+    MonoTime until;
   };
   struct SeenTake {
     CommandKey key;
@@ -68,6 +73,9 @@ class DeskCommands {
   void leave_window(const InFlight& flight);
   /// Its answer is known or withheld, so later commands need not wait for it.
   void note_decided(const CommandKey& key, Reason why_unknown);
+  /// A refusal speaks only for its own era, so it is `unknown` if an earlier one may have obeyed.
+  Answer across_eras(const Answer& answer, std::uint64_t era) const;
+  void note_unsettled(const InFlight& flight);
   void give(const Answer& answer);
   void give_unnoted(const std::function<bool(const Unnoted&)>& is_safe);
   /// Takes it out of flight.
@@ -81,6 +89,9 @@ class DeskCommands {
   std::map<std::uint64_t, Unnoted> unnoted_;  ///< By turn. Each is in flight.
   std::set<std::pair<CommandKey, std::uint64_t>>
       turns_;  ///< A client's retry may find its first try still here.
+  /// The `first_era` of the commands that got `unknown`, for as long as a client may retry them.
+  std::map<CommandKey, std::uint64_t> unsettled_eras_;
+  std::deque<Unsettled> unsettled_;
   CommandOrder order_;
   std::map<Id, CommandWindow> windows_;  ///< By production.
   /// With their turns, some of which have landed since.

@@ -31,7 +31,7 @@ struct Desk::Parts {
     if (message.topic == Topic::kAnswer) {
       const auto replies = decode<Replies>(message.body);
       if (!replies) return false;
-      if (!replies->answers.empty()) witness.note(replies->production, replies->answered);
+      if (!replies->answers.empty()) witness.note(now, replies->production, replies->answered);
       commands.on_replies(*replies);
     } else if (message.topic == Topic::kInquiry) {
       const auto inquiry = decode<schedule::Inquiry>(message.body);

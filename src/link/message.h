@@ -57,6 +57,8 @@ enum class Topic : std::uint8_t {
   kSeatings,         ///< The way back.
   kInquiry,          ///< Router to desk: asks how far its answers go.
   kTestimony,        ///< The way back.
+  kVoteRequest,      ///< Router to desk, venue or router: asks for the right to answer.
+  kVotes,            ///< The way back.
   kSeatCall,         ///< Router to a router that may be given a seat.
   kSeatAnswer,       ///< The way back.
   kPushOrders,       ///< Router to the others of its hub.

@@ -55,6 +55,7 @@ constexpr bool may_send(Role role, Topic topic) {
     case Topic::kEraRequest:
     case Topic::kEra:
     case Topic::kInquiry:
+    case Topic::kVoteRequest:
     case Topic::kSeatCall:
     case Topic::kSeatAnswer:
       return role == Role::kRouter;
@@ -68,6 +69,8 @@ constexpr bool may_send(Role role, Topic topic) {
       return role == Role::kReceiver;
     case Topic::kSeatings:
       return role != Role::kDesk;
+    case Topic::kVotes:
+      return role != Role::kReceiver;
     case Topic::kNack:
       return role == Role::kRouter || role == Role::kReceiver;
     case Topic::kSubscriptions:

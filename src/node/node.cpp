@@ -9,6 +9,7 @@
 #include "node/seatings.h"
 #include "node/time_note.h"
 #include "node/versions.h"
+#include "node/voter.h"
 
 namespace framelock {
 
@@ -20,7 +21,8 @@ struct Node::Parts final : Mesh::Owner {
         clock(setup.self),
         time_note(setup.records),
         versions(whole, setup.records),
-        seatings(whole, setup.records) {
+        seatings(whole, setup.records),
+        voter(whole, setup.records) {
     if (const auto earlier = time_note.read()) clock.recall(*earlier);
     versions.show_key = setup.show_key;
     use(setup.show);
@@ -44,6 +46,7 @@ struct Node::Parts final : Mesh::Owner {
     const bool first = !latest;
     latest = std::max(time, latest.value_or(time));
     if (first) tell_versions(*latest);
+    if (first) voter.on_file();
     if (first) node.on_show(*latest);
     return *latest;
   }
@@ -66,6 +69,8 @@ struct Node::Parts final : Mesh::Owner {
       bad_messages += versions.parts().on_message(now, message) ? 0 : 1;
     } else if (message.topic == Topic::kSeatingsRequest || message.topic == Topic::kSeatings) {
       bad_messages += seatings.on_message(now, message) ? 0 : 1;
+    } else if (message.topic == Topic::kVoteRequest) {
+      bad_messages += voter.on_request(now, message) ? 0 : 1;
     } else if (message.topic == Topic::kApplyAnswer) {
       tell_all<ApplyReply>(now, appliers, message);
     } else if (message.topic == Topic::kFoundingAnswer) {
@@ -80,7 +85,7 @@ struct Node::Parts final : Mesh::Owner {
   static bool is_about_versions(Topic topic) {
     return topic == Topic::kApply || topic == Topic::kFounding || topic == Topic::kEraRequest ||
            topic == Topic::kEra || topic == Topic::kAdoptionRequest || topic == Topic::kAdoption ||
-           topic == Topic::kSeatCall || topic == Topic::kSeatAnswer;
+           topic == Topic::kSeatCall || topic == Topic::kSeatAnswer || topic == Topic::kVotes;
   }
 
   template <class Reply>
@@ -179,6 +184,7 @@ struct Node::Parts final : Mesh::Owner {
   std::optional<MonoTime> latest;
   Versions versions;
   Seatings seatings;
+  Voter voter;
   std::list<Applier> appliers;
   std::list<FoundingCall> founding_calls;
   std::uint64_t bad_messages = 0;
@@ -217,6 +223,7 @@ MonoTime Node::poll(MonoTime now) {
   }
   const MonoTime role_at = on_poll(now);
   parts_->seatings.poll(now);
+  parts_->voter.poll(now);
   const MonoTime versions_at = parts_->poll_versions(now);
   parts_->tell_versions(now);
   parts_->mesh.flush(now);
@@ -232,6 +239,7 @@ void Node::post(std::function<void(MonoTime now)> job) {
 void Node::reload(ShowPtr show) {
   post([this, show = std::move(show)](MonoTime now) {
     parts_->use(show);
+    parts_->voter.on_file();
     on_show(now);
   });
 }

@@ -32,6 +32,8 @@ class Seatings {
 
   /// Keeps it if it is newer than what is known.
   void learn(Id schedule, const Seating& seating);
+  /// Whether the version in use has no place for that era.
+  bool has_ended(Id schedule, const Seating& seating) const;
   /// All zero if nothing is known.
   Seating of(Id schedule) const;
   /// Whether this router has heard that the schedule went on without it, until `note_return`.
@@ -61,7 +63,6 @@ class Seatings {
     SeatingTable table;  ///< A receiver's or a gateway's.
   };
 
-  bool has_ended(Id schedule, const Seating& seating) const;
   void save();
 
   Node& node_;

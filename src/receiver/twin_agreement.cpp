@@ -7,7 +7,7 @@ namespace framelock {
 
 std::optional<ReplicaWord> TwinAgreement::Heard::word() const {
   const auto& [one, other] = replicas;
-  if (!one || !other) return std::nullopt;
+  if (!one || !other || has_other_replicas) return std::nullopt;
   return ReplicaWord{
       one->frame, std::max(one->content, other->content), std::max(one->last_picture, other->last_picture),
       one->twin_is_fenced && other->twin_is_fenced, one->settings == other->settings ? one->settings : 0};
@@ -27,7 +27,19 @@ bool TwinAgreement::Heard::allows(Copy copy) const {
          (twin && twin->promise && twin->promise <= copy.content);
 }
 
+void TwinAgreement::set_replicas(const std::array<Id, 2>& replicas) {
+  const std::array<Id, 2> before = std::exchange(replicas_, replicas);
+  if (before == replicas) return;
+  for (auto& [frame, heard] : heard_) {
+    for (std::size_t place = 0; place < replicas.size(); ++place) {
+      if (before.at(place) != replicas.at(place)) heard.replicas.at(place).reset();
+    }
+    if (heard.twin) heard.has_other_replicas = !std::ranges::is_permutation(heard.twin->replicas, replicas);
+  }
+}
+
 void TwinAgreement::hear_twin(const TwinNote& note) {
+  heard_[note.frame].has_other_replicas |= !std::ranges::is_permutation(note.replicas, replicas_);
   // A frame's two notes may pass each other, and differ only in what is promised or held.
   std::optional<TwinNote>& known = heard_[note.frame].twin;
   if (!known || (!known->promise && known->holds == 0)) known = note;
@@ -45,7 +57,8 @@ TwinNote TwinAgreement::note(FrameNumber frame) const {
           memory_.follows_on_at == frame,
           memory_.count,
           heard != nullptr ? heard->promised_settings : 0,
-          heard != nullptr ? heard->held : 0};
+          heard != nullptr ? heard->held : 0,
+          replicas_};
 }
 
 bool TwinAgreement::promise(FrameNumber frame, Copy copy, Settings settings) {

@@ -9,6 +9,7 @@
 
 #include "media/observer.h"
 #include "media/replica_word.h"
+#include "wire/id.h"
 
 namespace framelock {
 
@@ -30,6 +31,7 @@ struct TwinNote {
   TwinCount count;
   std::uint32_t settings = 0;  ///< With a promise: it will send the frame by these, or not at all.
   std::uint32_t holds = 0;     ///< Without one: the content that it is about to play, if it has said.
+  std::array<Id, 2> replicas{};  ///< Those whose pictures it takes.
 
   auto operator<=>(const TwinNote&) const = default;
 };
@@ -68,6 +70,8 @@ class TwinAgreement {
   explicit TwinAgreement(bool repeats_last, const TwinMemory& memory = {})
       : repeats_last_(repeats_last), memory_(memory) {}
 
+  /// After a move, one twin takes the new replicas' pictures before the other.
+  void set_replicas(const std::array<Id, 2>& replicas);
   void hear_twin(const TwinNote& note);
   void hear_replica(std::size_t replica, const ReplicaWord& word);
 
@@ -100,8 +104,9 @@ class TwinAgreement {
     std::optional<std::uint32_t> promised;  ///< By this twin.
     std::uint32_t promised_settings = 0;
     std::uint32_t held = 0;  ///< By this twin, as in TwinNote::holds.
+    bool has_other_replicas = false;  ///< The twin takes pictures of which this one's replicas know nothing.
 
-    /// The two replicas' words as one, if both have come.
+    /// The two replicas' words as one, if both have come, and speak for all that the twin can have.
     std::optional<ReplicaWord> word() const;
     /// The other has nothing by which it could send this frame.
     bool is_alone() const;
@@ -110,6 +115,7 @@ class TwinAgreement {
   };
 
   bool repeats_last_;
+  std::array<Id, 2> replicas_{};
   std::map<FrameNumber, Heard> heard_;
   TwinMemory memory_;
 };

@@ -18,6 +18,7 @@ bool is_valid(const ReplicaWord& word) { return word.last_picture <= word.frame;
 void TwinLeg::on_show(const Output& output, const NodeConfig& twin) {
   output_ = &output;
   twin_ = &twin;
+  agreement_.set_replicas(output.replicas);
   twins_worker_.reset();
 }
 

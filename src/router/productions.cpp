@@ -138,6 +138,13 @@ std::optional<bool> Productions::on_seat_message(MonoTime now, const Message& me
       return take<SeatAnswer>(message, [&](const SeatAnswer& answer) {
         if (Usher* usher = usher_of(answer.production)) usher->on_answer(now, message.from, answer);
       });
+    case Topic::kVotes:
+      return take<Votes>(message, [&](const Votes& votes) {
+        for (const auto& [id, vote] : votes.cast) {
+          if (const auto* member = lookup(members_, id))
+            (*member)->lease().hear(now, message.from, votes.asked, vote);
+        }
+      });
     case Topic::kTestimony:
       return pass_on<schedule::Testimony>(members_, message,
                                           [&](ProductionMember& member, const auto& testimony) {
@@ -272,9 +279,14 @@ MonoTime Productions::on_poll(MonoTime now) {
     wake = std::min(wake, member->poll_at());
   }
   wake = std::min(wake, as_run_.poll(now));
+  wake = std::min(wake, votes_.poll(now, members_));
   if (!keeper_) return wake;
   if (now >= keeper_at_ || keeper_->member().has_just_saved()) keeper_at_ = keeper_->poll(now);
   return std::min(wake, keeper_at_);
+}
+
+bool Productions::lacks_a_lease(MonoTime now) const {
+  return std::ranges::any_of(members_, [&](const auto& member) { return member.second->lacks_lease(now); });
 }
 
 void Productions::on_status(MonoTime now, Status& status) {

@@ -6,6 +6,7 @@
 
 #include "as_run/log.h"
 #include "node/node.h"
+#include "router/production/vote_rounds.h"
 #include "router/router_plan.h"
 #include "router/seat_calls.h"
 #include "schedule/store.h"
@@ -34,6 +35,8 @@ class Productions {
   /// Throws Replaced when the process must exit.
   MonoTime on_poll(MonoTime now);
   void on_status(MonoTime now, Status& status);
+  /// Whether it lacks the right to answer for any production in which it has a seat.
+  bool lacks_a_lease(MonoTime now) const;
   void close() { as_run_.close(); }
 
   /// By production, as of the last poll. `outputs` is never null.
@@ -63,6 +66,7 @@ class Productions {
   schedule::Store& store_;
   AsRunLog as_run_;
   SeatCalls calls_{node_};
+  VoteRounds votes_{node_};
   std::set<Id> looked_up_;  ///< The productions of which the store has been searched for a backup.
   std::map<Id, std::unique_ptr<ProductionMember>> members_;
   std::unique_ptr<CatalogueFounder> founder_;

@@ -60,6 +60,7 @@ Router::Router(NodeSetup setup, schedule::Store& store)
     : Node(std::move(setup)),
       workers_(*this, expected_bytes(show(), self()), shared_),
       productions_(*this, *this, store) {
+  tokens_.may_be_replaced = [this](MonoTime now) { return productions_.lacks_a_lease(now); };
   shared_.publish({shared_show()});
 }
 

@@ -163,10 +163,10 @@ std::string explain(Reason reason) {
     case Reason::kDeskBusy:
       return "the desk has too many commands waiting for answers";
     case Reason::kIsolated:
-      return "its routers have obeyed it, but reach no venue, and others may have been ordered to take their "
+      return "its routers have decided it, but are cut off, and others may have been ordered to take their "
              "place";
     case Reason::kReplaced:
-      return "its routers have obeyed it, but others have been ordered to take their place";
+      return "its routers may have obeyed it, but others have been ordered to take their place";
     case Reason::kLogFull:
       return "its routers have obeyed it, but have no room for the as-run log";
     case Reason::kUnnoted:

@@ -37,6 +37,8 @@ struct Testimony {
   /// note, and may have lost one with its disk.
   Milestone answered;
   Sighting sighting = Sighting::kUnknown;
+  /// Its last note of an earlier era, if a later era's answer has just replaced that. It holds up no start.
+  Milestone replaced;
 };
 
 }  // namespace framelock::schedule

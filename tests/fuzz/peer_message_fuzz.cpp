@@ -12,6 +12,7 @@
 #include "node/air.h"
 #include "node/heard.h"
 #include "node/reach.h"
+#include "node/votes.h"
 #include "router/fallback_watch.h"
 #include "router/production/cold_takes.h"
 #include "router/push_orders.h"
@@ -71,6 +72,8 @@ void fuzz(Draws draws) {
         form<ViewMessage>(Topic::kView),
         form<schedule::Inquiry>(Topic::kInquiry),
         form<schedule::Testimony>(Topic::kTestimony),
+        form<VoteRequest>(Topic::kVoteRequest),
+        form<Votes>(Topic::kVotes),
     });
     const Buffer body = invent(inventor);
     // To every node, since few would pay it heed.

@@ -176,5 +176,13 @@ TEST(TwinWitness, SaysNothingOfAPlainPictureAndForgetsOneThatWasWithdrawn) {
   EXPECT_EQ(witness.word(102, Id{}), (ReplicaWord{102, 7, 102, false}));
 }
 
+TEST_F(Twins, OneThatLagsInAMoveTakesNoWordFromReplicasThatTheOtherHasLeft) {
+  twins[0].set_replicas({Id{4}, Id{5}});
+  twins[1].set_replicas({Id{1}, Id{2}});
+  EXPECT_EQ(play("PPP", "mmm"), "PPP ...");
+  twins[1].set_replicas({Id{5}, Id{4}});
+  EXPECT_EQ(play("Pi", "Pm"), "P. Pr");
+}
+
 }  // namespace
 }  // namespace framelock

@@ -2,7 +2,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "node/seatings.h"
-#include "router/production/isolation.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {
@@ -14,6 +13,8 @@ using testing::IsEmpty;
 const Names kInB{"b/r1", "b/r2", "b/r3"};
 const Names kHubA{"a/r1", "a/r2", "a/r3", "a/r4", "a/receiver", "a/desk"};
 const Names kHubB{"b/r1", "b/r2", "b/r3", "b/desk"};
+/// Far longer than any lease.
+constexpr Duration kLongBreak = 10s;
 const Names kDesks{"a/desk", "b/desk"};
 
 /// "home" is on a/r1 to a/r3, and on camera 4.
@@ -79,6 +80,28 @@ class OldDisks : public testing::Test {
   Answer press_in_b(Action action) {
     return studio.submit(
         {.operator_name = "anna", .sender = "anna", .production = kHome, .action = std::move(action)}, "b");
+  }
+  /// Hub a is left with those nodes, and the production is forced onto hub b.
+  void force_off_hub_a(const Names& with = {}) {
+    Names side = kHubA;
+    side.insert(side.end(), with.begin(), with.end());
+    cut_apart(side, all_but(side));
+    studio.world.run_for(5s);
+    apply(on(kInB, kInB), Insistence::kOrderCatalogue);
+    order();
+  }
+  Press numbered(Action action) const {
+    return {.operator_name = "anna", .sender = "panel", .sequence = 1,
+            .pressed_frame = studio.show->rate.frame_at(studio.world.now()), .production = kHome,
+            .action = std::move(action)};
+  }
+  /// Returns at once. The answer is set when it comes.
+  std::shared_ptr<Answer> begin_press(const Press& press) {
+    const auto answer = std::make_shared<Answer>();
+    studio.desk().post([=, this](MonoTime now) {
+      studio.desk().submit(now, press, [=](const Answer& given) { *answer = given; });
+    });
+    return answer;
   }
   void work_in_b() {
     ASSERT_EQ(press_in_b(Take{to(2)}).result, Result::kAck);
@@ -445,9 +468,9 @@ TEST_F(OldDisks, AHubThatWasForcedOffAcknowledgesNothingOnceItsVenueKnows) {
 
 TEST_F(OldDisks, AHubThatReachesNoVenueObeysButAcknowledgesNothingThoughItRestarts) {
   cut_apart(kHubA, all_but(kHubA));
-  studio.world.run_for(3s);
+  studio.world.run_for(1s);
   ASSERT_EQ(studio.press(Preview{to(2)}).result, Result::kAck) << "it rides out a short break";
-  studio.world.run_for(Isolation::kGrace);
+  studio.world.run_for(1s);
   const Answer lock = studio.press(Lock{kOutput});
   EXPECT_EQ(lock.result, Result::kUnknown);
   EXPECT_EQ(lock.reason, Reason::kIsolated);
@@ -462,44 +485,147 @@ TEST_F(OldDisks, AHubThatReachesNoVenueObeysButAcknowledgesNothingThoughItRestar
   EXPECT_THAT(alarms(studio, "a/r1", "schedule_isolated"), IsEmpty());
 }
 
-TEST_F(OldDisks, AHubThatIsCutOffWithAnotherHubsDeskAcknowledgesNothing) {
+TEST_F(OldDisks, AHubThatIsCutOffWithEveryDeskAcknowledgesSinceNoOrderCanBeGiven) {
   Names side = kHubA;
   side.emplace_back("b/desk");
   cut_apart(side, all_but(side));
-  studio.world.run_for(Isolation::kGrace + 3s);
-  EXPECT_EQ(press_in_b(Lock{kOutput}).reason, Reason::kIsolated);
+  studio.world.run_for(kLongBreak);
+  work_in_b();
+  studio.world.tap = nullptr;
+  studio.world.run_for(5s);
+  expect_work_kept();
 }
 
 TEST_F(OldDisks, AHubAcknowledgesWithoutItsVenueAndTwoOfItsOwnRoutersWhileItHearsEveryDesk) {
   stop(studio, {"v1", "a/r3", "a/r4"});
-  studio.world.run_for(2 * Isolation::kGrace);
+  studio.world.run_for(2 * kLongBreak);
   EXPECT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
   stop(studio, {"b/desk"});
-  studio.world.run_for(2 * Isolation::kGrace);
+  studio.world.run_for(2 * kLongBreak);
   EXPECT_EQ(studio.press(Preview{to(3)}).reason, Reason::kIsolated);
 }
 
 TEST_F(OldDisks, AHubAcknowledgesWithoutItsVenueOrWithoutTheOtherHub) {
   stop(studio, {"v1", "b/r1"});
-  studio.world.run_for(2 * Isolation::kGrace);
+  studio.world.run_for(2 * kLongBreak);
   EXPECT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
   start(studio, {"v1"});
   stop(studio, {"b/r2", "b/r3"});
-  studio.world.run_for(2 * Isolation::kGrace);
+  studio.world.run_for(2 * kLongBreak);
   EXPECT_EQ(studio.press(Preview{to(3)}).result, Result::kAck);
 }
 
-TEST_F(OldDisks, AHubThatWasForcedOffWithItsVenueNamesTheCommandsThatAreLost) {
+TEST_F(OldDisks, AHubAcknowledgesWithoutItsVenueAndTheOtherHubsRoutersWhileItHearsEveryDesk) {
+  stop(studio, {"v1", "b/r1", "b/r2", "b/r3"});
+  studio.world.run_for(2 * kLongBreak);
+  EXPECT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
+}
+
+TEST_F(OldDisks, AHubAcknowledgesAtOnceWithoutItsVenueAndADeskWhileItHearsEveryRouter) {
+  stop(studio, {"v1", "b/desk"});
+  for (int press = 0; press < 30; ++press) {
+    const ShowTime pressed = studio.world.now();
+    ASSERT_EQ(studio.press(Preview{to(2)}).result, Result::kAck);
+    ASSERT_LT(studio.world.now() - pressed, 100ms);
+    studio.world.run_for(150ms);
+  }
+}
+
+TEST_F(OldDisks, AHubThatIsCutOffWithItsVenueCannotBeForcedOffAndLosesNothing) {
+  force_off_hub_a({"v1"});
+  EXPECT_FALSE(studio.view("b").live);
+  EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), HasSubstr("refused while a/desk and v1 do not"));
+  ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
+  studio.world.run_for(20s);
+  studio.world.tap = nullptr;
+  studio.world.run_until([&] { return seats() == kInB; }, 30s);
+  EXPECT_EQ(seats(), kInB) << "it moves as usual";
+  studio.world.run_for(3s);
+  expect_on_air("v1/cam4", "ben");
+}
+
+TEST_F(OldDisks, AHubThatLosesItsVenueToAnOrderAcknowledgesNothingOnceTheEraHasBegun) {
+  cut_apart(kHubA, kHubB);
+  studio.world.run_for(5s);
+  apply(on(kInB, kInB), Insistence::kOrderCatalogue);
+  studio.world.run_for(5s);
+  cut_apart(kHubA, all_but(kHubA));
+  studio.desk("b").post([this](MonoTime now) { studio.desk("b").order_start(now, kHome); });
+  studio.world.run_until([&] { return seats() == kInB; }, 10s);
+  ASSERT_EQ(seats(), kInB);
+  EXPECT_EQ(studio.press(Lock{kOutput}).result, Result::kUnknown);
+}
+
+TEST_F(OldDisks, AHubThatWasForcedOffGetsNoLeaseFromAVenueThatHasRestarted) {
+  force_off_hub_a();
+  ASSERT_TRUE(studio.view("b").live);
+  stop(studio, {"v1"});
+  studio.cluster.disk(id_of("v1")).contents.records.put(kSeatsRecord, std::nullopt);
   Names with_venue = kHubA;
   with_venue.emplace_back("v1");
   cut_apart(with_venue, kHubB);
-  studio.world.run_for(5s);
-  apply(on(kInB, kInB), Insistence::kOrderCatalogue);
-  order();
-  ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
+  start(studio, {"v1"});
+  studio.world.run_for(3s);
+  EXPECT_EQ(studio.press(Lock{kOutput}).result, Result::kUnknown);
+}
+
+TEST_F(OldDisks, AHubThatWasForcedOffRefusesNoRetryAndCallsNoLogWhole) {
+  force_off_hub_a();
+  const Press take = numbered(Take{to(2)});
+  const Answer first = studio.submit(take, "b");
+  ASSERT_EQ(first.result, Result::kAck);
+  studio.world.run_for(3s);
+  EXPECT_EQ(studio.submit(take, "a").result, Result::kUnknown);
+  const auto search = [&](ShowTime until) {
+    return studio.ask<AsRunResult>("a", [&](Desk& desk, MonoTime now, auto done) {
+      desk.fetch_as_run(now, {{.search = {.until = until}, .most = 100}}, done);
+    });
+  };
+  EXPECT_THAT(search(studio.world.now()).failure, HasSubstr("home"));
+  EXPECT_THAT(search(World::kStart + 4s).failure, IsEmpty()) << "it still held the lease then";
+}
+
+TEST_F(OldDisks, AHubThatWasForcedOffCallsNoTokenDeadEverywhere) {
+  force_off_hub_a();
+  for (const std::string hub : {"a", "b"}) {
+    KnownTokens tokens;
+    tokens.shared.withdrawn.insert(hub);
+    studio.desk(hub).post([&](MonoTime /*now*/) { studio.desk(hub).tokens().learn(tokens); });
+    studio.world.run_for(3s);
+    EXPECT_EQ(studio.desk(hub).tokens().withdrawn_everywhere().get()->contains(hub), hub == "b");
+  }
+}
+
+TEST_F(OldDisks, ACommandThatAReplacedHubObeyedIsNotRefusedAsTheHubsMeet) {
+  force_off_hub_a();
+  ASSERT_EQ(press_in_b(Lock{kOutput}).result, Result::kAck);
+  Press lock = numbered(Lock{kOutput});
+  lock.operator_name = "ben";
+  const auto answer = begin_press(lock);
+  studio.world.run_for(1s);
+  ASSERT_EQ(studio.view().view->outputs.at(kOutput).locked_by, "ben");
   studio.world.tap = nullptr;
   studio.world.run_for(10s);
+  EXPECT_EQ(answer->result, Result::kUnknown);
+  EXPECT_EQ(answer->reason, Reason::kReplaced);
+  EXPECT_EQ(studio.submit(lock).result, Result::kUnknown) << "nor is its retry";
+  EXPECT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kRefused);
+}
+
+TEST_F(OldDisks, ABusyDeskNamesTheCommandsThatAnOrderHasLost) {
+  cut_apart(kHubA, kHubB);
+  studio.world.run_for(5s);
+  ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
+  force_off_hub_a();
+  ASSERT_TRUE(studio.view("b").live);
+  studio.world.tap = nullptr;
+  for (int press = 0; press < 100; ++press) {
+    begin_press({.operator_name = "anna", .sender = "anna", .production = kHome, .action = Preview{to(2)}});
+    studio.world.run_for(30ms);
+  }
+  studio.world.run_for(10s);
   EXPECT_THAT(forks({"a/desk"}), HasSubstr("ben's lock of home/out1"));
+  EXPECT_THAT(forks({"a/desk"}), testing::Not(HasSubstr("anna's preview")));
 }
 
 TEST_F(OldDisks, APlainMoveRaisesNoAlarmAboutItsSeats) {

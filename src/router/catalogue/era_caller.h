@@ -26,10 +26,13 @@ class EraCaller {
   struct Gathering {
     std::map<Id, Heard> routers;
     MonoTime due_since = kNever;
+    bool is_first_start = false;
   };
 
   /// The number of the era that is due, or zero.
   std::uint64_t call(MonoTime now, const Production& production, const catalogue::State& state);
+  /// The era of that number, if its tickets are in.
+  std::optional<Era> gathered(MonoTime now, const Production& production, std::uint64_t number) const;
 
   std::map<Id, Gathering> gatherings_;  ///< By production.
 };

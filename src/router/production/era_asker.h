@@ -2,15 +2,17 @@
 
 #include "catalogue/messages.h"
 #include "router/member_wiring.h"
+#include "router/production/answer_lease.h"
 #include "router/usher.h"
 
 namespace framelock {
 
-/// While a production's schedule does not run, keeps the catalogue told, in case a new era is due.
+/// While a production's schedule does not run, keeps the catalogue told, in case a new era is due. It also
+/// says which era the voters are asked about.
 class EraAsker {
  public:
-  EraAsker(Node& node, Records& records, schedule::Member& member, const Usher& usher, Id production,
-           MonoTime now);
+  EraAsker(Node& node, Records& records, schedule::Member& member, const Usher& usher, AnswerLease& lease,
+           Id production, MonoTime now);
 
   void hear(MonoTime now, Id router, const EraReply& reply);
   /// An engineer's order. It does nothing unless one is needed.
@@ -20,14 +22,19 @@ class EraAsker {
   /// The member cannot start, and the catalogue is not about to start it.
   bool needs_order(MonoTime now) const;
   bool hears_catalogue(MonoTime now) const;
+  /// A later era has begun, or the voters have promised one that it may.
+  bool is_superseded(MonoTime now) const;
 
  private:
   void note_era(MonoTime now);
+  bool is_ordered(MonoTime now) const;
+  void aim_lease(MonoTime now);
 
   Node& node_;
   Records& records_;
   schedule::Member& member_;
   const Usher& usher_;
+  AnswerLease& lease_;
   Id id_;
   MonoTime ask_at_;
   MonoTime heard_at_ = MonoTime::min();
@@ -37,7 +44,10 @@ class EraAsker {
   MonoTime ordered_until_ = MonoTime::min();
   std::uint64_t ordered_in_ = 0;  ///< The order is spent once there is a later era.
   Id survivor_{};                 ///< As in StartOrder.
-  std::uint64_t to_outrank_ = 0;  ///< The era that had superseded this one when the order came, if any.
+  /// The latest era that others knew of, when enough voters had first answered for the order to be won.
+  std::optional<std::uint64_t> to_outrank_;
+  std::uint64_t bid_ = 0;  ///< The era that the catalogue is ready to record by the order.
+  bool insists_ = false;   ///< The order stands though the schedule runs, since that may answer no more.
 };
 
 }  // namespace framelock

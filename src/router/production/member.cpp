@@ -89,6 +89,7 @@ void ProductionMember::on_show(MonoTime now) {
     fallbacks_.take_place(place);
   }
   witnesses_.on_show(now);
+  lease_.on_show();
   leasing_.on_show(*production_);
   tally_watchers_.on_show();
   adopter_.on_show(now);
@@ -103,13 +104,13 @@ void ProductionMember::on_in_hand(Id from, InHandMessage message) {
 
 void ProductionMember::on_submission(MonoTime now, Id from, const Submission& submission) {
   // Without show time it can neither judge a command nor close a slot.
-  if (node_.timebase().locked && usher_.is_seated() && !usher_.is_superseded(now))
+  if (node_.timebase().locked && usher_.is_seated() && !era_asker_.is_superseded(now))
     commands_.add(now, *production_, from, submission);
 }
 
 void ProductionMember::on_view_request(MonoTime now, Id desk, const ViewRequest& inquiry) {
   if (const auto* watch = std::get_if<Watch>(&inquiry.what)) {
-    if (!usher_.is_superseded(now)) watchers_.on_watch(now, desk, *watch);
+    if (!era_asker_.is_superseded(now)) watchers_.on_watch(now, desk, *watch);
   } else {
     era_asker_.order(now, std::get<StartOrder>(inquiry.what).survivor);
   }
@@ -139,8 +140,8 @@ void ProductionMember::poll(MonoTime now, std::size_t slot_bytes) {
   adopter_.follow(member_.take_state_before_adoption());
 
   const bool has_new_trials = fallbacks_.settle();
-  if (usher_.is_seated()) isolation_.poll(now, *production_);
-  update_cut_list(commands_.settle(now, has_commands() ? doubt_of_acks(now) : Reason::kNone) ||
+  tell_log_of_lease(now);
+  update_cut_list(commands_.settle(now, has_commands() ? doubt_of_answers(now) : Reason::kNone) ||
                   has_new_trials);
   if (member_.joined() && node_.timebase().locked)
     commands_.want_holds(now, *production_, conditions.closed_by(now) + 1);
@@ -185,9 +186,21 @@ std::string ProductionMember::what_it_lacks() const {
   return log_.has_whole_log(id_) ? "" : node_.self().name + " lacks part of the as-run log";
 }
 
-Reason ProductionMember::doubt_of_acks(MonoTime now) const {
-  if (usher_.is_superseded(now)) return Reason::kReplaced;
-  if (isolation_.is_isolated(now)) return Reason::kIsolated;
+bool ProductionMember::lacks_lease(MonoTime now) const {
+  // No other routers have a first era of it, so one that has yet to start has no rival.
+  return usher_.is_seated() && member_.papers().era >= first_era(added_) &&
+         !lease_.is_held(now, member_.papers().era);
+}
+
+void ProductionMember::tell_log_of_lease(MonoTime now) {
+  const bool has_held = lease_.last_held() != MonoTime::min() && node_.timebase().locked;
+  const ShowTime until = has_held ? node_.timebase().show(lease_.last_held()) : ShowTime{};
+  log_.note_lease(production_->name, lacks_lease(now) ? std::optional(until) : std::nullopt);
+}
+
+Reason ProductionMember::doubt_of_answers(MonoTime now) const {
+  if (era_asker_.is_superseded(now)) return Reason::kReplaced;
+  if (!lease_.is_held(now, member_.ledger().generation.era)) return Reason::kIsolated;
   return log_.has_room(now) ? Reason::kNone : Reason::kLogFull;
 }
 
@@ -232,6 +245,12 @@ std::string ProductionMember::explain_order(MonoTime now) const {
         "acknowledged "
         "command. Start the third router or that desk, or order a start from what these two hold.",
         list_names(node_.show(), witnesses_.silent(now)));
+  }
+  if (!schedule::needs_only_consent(member_.doubt()) && !lease_.could_win(now)) {
+    text += fmt::format(
+        " An order is refused while {} do not answer, since other routers may be running it with those. "
+        "Start them, or remove those that are off for good from the show file.",
+        list_names(node_.show(), lease_.silent_voters(now)));
   }
   return text +
          (era_asker_.hears_catalogue(now) ? "" : " An order needs the catalogue, which does not answer.");
@@ -380,18 +399,17 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
         "from its disk. Test the machine's memory.");
   }
   if (now < forked_alarm_until_) status.alarm("schedule_forked", name, forked_alarm_);
-  if (usher_.is_superseded(now)) {
+  if (era_asker_.is_superseded(now)) {
     status.alarm(
         "schedule_superseded", name,
-        "Its venues or receivers say that it has been ordered to start on other routers, which this one "
+        "Its desks, venues or receivers say that it has been ordered to start on other routers, which this one "
         "does not reach. This router takes no more commands for it. Use a desk that reaches those. "
         "If they are gone for good, order a start, which goes on without what they acknowledged.");
-  }
-  if (on_time(now) && isolation_.is_isolated(now)) {
-    status.alarm(
-        "schedule_isolated", name,
-        "This router reaches none of its venues, and two of the show's routers do not answer, so it may have "
-        "been ordered to start on those. Commands are obeyed here, but are answered unknown.");
+  } else if (on_time(now) && lease_.is_lost(now) && lease_.hears_a_desk(now)) {
+    status.alarm("schedule_isolated", name,
+                 fmt::format("This router does not reach {}, so it may have been ordered to start on other "
+                             "routers. Commands are obeyed here, but are answered unknown.",
+                             list_names(node_.show(), lease_.silent_voters(now))));
   }
   for (const auto& [router, heard] : member_.clones()) {
     if (now >= heard + kMendedAlarmLasts || !node_.show().nodes.contains(router)) continue;

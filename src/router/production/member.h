@@ -5,7 +5,6 @@
 #include "router/production/commands.h"
 #include "router/production/era_asker.h"
 #include "router/production/fallbacks.h"
-#include "router/production/isolation.h"
 #include "router/production/leasing.h"
 #include "router/production/saver.h"
 #include "router/production/tally_watchers.h"
@@ -25,6 +24,9 @@ class ProductionMember {
 
   void on_show(MonoTime now);
   Usher& usher() { return usher_; }
+  AnswerLease& lease() { return lease_; }
+  /// It has a seat, and others may have been ordered to take its place.
+  bool lacks_lease(MonoTime now) const;
   void on_in_hand(Id from, InHandMessage message);
   void on_submission(MonoTime now, Id from, const Submission& submission);
   void on_view_request(MonoTime now, Id desk, const ViewRequest& inquiry);
@@ -62,8 +64,9 @@ class ProductionMember {
   void keep_other_history(MonoTime now, Buffer ledger);
   void hear_desks(MonoTime now);
   std::string what_it_lacks() const;
-  /// Why an `ack` might not be kept, or kNone.
-  Reason doubt_of_acks(MonoTime now) const;
+  void tell_log_of_lease(MonoTime now);
+  /// Why an answer might not be kept, or kNone.
+  Reason doubt_of_answers(MonoTime now) const;
   /// Whether to raise `start_needs_order`.
   bool asks_for_order(MonoTime now) const;
   std::string explain_order(MonoTime now) const;
@@ -89,9 +92,9 @@ class ProductionMember {
   /// It is on time and has no command, so it waits for nothing but messages, its disk and its own time.
   bool is_calm_ = false;
   Usher usher_{node_, member_, node_.show().rate, Attention::kActive, began_};
-  EraAsker era_asker_{node_, store_, member_, usher_, id_, began_};
+  AnswerLease lease_{node_, id_, began_};
+  EraAsker era_asker_{node_, store_, member_, usher_, lease_, id_, began_};
   Witnesses witnesses_{node_, member_, usher_, id_};
-  Isolation isolation_{node_, began_};
   Adopter adopter_{node_, member_, id_};
   Leasing leasing_{node_, member_};
   ColdTakes cold_takes_;

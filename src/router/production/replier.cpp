@@ -12,10 +12,14 @@ void Replier::send(MonoTime now, Id desk, Replies replies, Reason doubt) {
   replies.production = member_.production();
   replies.answered = member_.answered();
   if (doubt != Reason::kNone) {
+    // A refusal needs no room in the log, but routers that have replaced this one may have obeyed.
+    const auto is_doubted = [&](const Answer& answer) {
+      return answer.result == Result::kAck || doubt != Reason::kLogFull;
+    };
     for (const Answer& answer : replies.answers) {
-      if (answer.result == Result::kAck) replies.withheld.push_back({answer.key, Result::kUnknown, doubt});
+      if (is_doubted(answer)) replies.withheld.push_back({answer.key, Result::kUnknown, doubt});
     }
-    std::erase_if(replies.answers, [](const Answer& answer) { return answer.result == Result::kAck; });
+    std::erase_if(replies.answers, is_doubted);
   }
   const FrameNumber tick = std::min(member_.durable(), member_.state().changed);
   replies.is_on_every_disk = member_.is_on_every_disk(tick);

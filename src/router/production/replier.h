@@ -14,7 +14,7 @@ class Replier {
  public:
   Replier(Node& node, const schedule::Member& member) : node_(node), member_(member) {}
 
-  /// Unless `doubt` is kNone, it says why this router could not keep an `ack`, and it gives none.
+  /// Unless `doubt` is kNone, it says why this router could not keep an answer, and it withholds those.
   void send(MonoTime now, Id desk, Replies replies, Reason doubt);
   void poll(MonoTime now);
 

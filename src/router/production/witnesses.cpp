@@ -30,7 +30,7 @@ void Witnesses::on_show(MonoTime now) {
 void Witnesses::list_answered() {
   answered_.clear();
   for (const auto& [id, desk] : desks_) {
-    if (desk.answered.commands > 0) answered_.push_back(desk.answered);
+    if (desk.answered.milestone.commands > 0) answered_.push_back(desk.answered.milestone);
   }
 }
 
@@ -42,15 +42,16 @@ void Witnesses::hear(MonoTime now, Id from, const schedule::Testimony& testimony
   desk->asked_at = testimony.sent;
   desk->has_note = testimony.answered.generation != schedule::Generation{};
   desk->sighting = testimony.sighting;
-  // An earlier production may have had this one's name.
-  const bool is_of_this =
-      testimony.answered.generation.era >= first_era(node_.show().productions.at(id_).added);
-  const schedule::Milestone answered = is_of_this ? testimony.answered : schedule::Milestone{};
-  if (std::exchange(desk->answered, answered) != answered) {
-    desk->known_since = now;
-    desk->known_in_era = member_.papers().era;
-    list_answered();
-  }
+  const std::array known{desk->answered, desk->replaced};
+  const auto note_of = [&](const schedule::Milestone& milestone) {
+    // An earlier production may have had this one's name.
+    if (milestone.generation.era < first_era(node_.show().productions.at(id_).added)) return Note{};
+    const auto* const same = std::ranges::find(known, milestone, &Note::milestone);
+    return same != known.end() ? *same : Note{milestone, now, member_.papers().era};
+  };
+  desk->answered = note_of(testimony.answered);
+  desk->replaced = note_of(testimony.replaced);
+  list_answered();
   const Seating& seating = testimony.seating;
   desk->seating = seating;
   const schedule::Generation& own = member_.ledger().generation;
@@ -75,14 +76,14 @@ bool Witnesses::has_spoken(MonoTime now, const Desk& desk) const {
   return desk.asked_at > std::max(usher_.ran_at(), now - kWordLasts);
 }
 
-bool Witnesses::is_given_up(MonoTime now, const Desk& desk) const {
+bool Witnesses::is_given_up(MonoTime now, const Desk& desk, const Note& note) const {
   const schedule::Ledger& ledger = member_.ledger();
-  if (desk.answered.commands == 0 || desk.answered.generation == ledger.generation ||
+  if (note.milestone.commands == 0 || note.milestone.generation == ledger.generation ||
       ledger.is_ruled_out_by(desk.seating))
     return false;
   const bool is_sure = usher_.is_seated() && member_.votes() && member_.durable() >= ledger.first &&
-                       now >= desk.known_since + kSureAfter;
-  return is_sure && (ledger.ancestors.empty() || ledger.lacks(desk.answered));
+                       now >= note.known_since + kSureAfter;
+  return is_sure && (ledger.ancestors.empty() || ledger.lacks(note.milestone));
 }
 
 std::vector<Id> Witnesses::poll(MonoTime now) {
@@ -101,9 +102,10 @@ std::vector<Id> Witnesses::poll(MonoTime now) {
     schedule::Inquiry inquiry{id_, member_.life().process, now};
     inquiry.running = running;
     inquiry.wants_sighting = stopped_since_ <= now - kWantSightingAfter;
-    if (is_given_up(now, desk)) {
-      inquiry.correction = {desk.answered, member_.answered()};
-      if (std::max(desk.known_in_era, desk.answered.generation.era) >= member_.ledger().generation.era) {
+    const Note& note = is_given_up(now, desk, desk.replaced) ? desk.replaced : desk.answered;
+    if (is_given_up(now, desk, note)) {
+      inquiry.correction = {note.milestone, member_.answered()};
+      if (std::max(note.known_in_era, note.milestone.generation.era) >= member_.ledger().generation.era) {
         let_down.push_back(id);
         inquiry.correction->lineage = member_.ledger().lineage();
       }

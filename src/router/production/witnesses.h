@@ -28,14 +28,18 @@ class Witnesses {
   schedule::Sighting sighting(MonoTime now) const;
 
  private:
+  struct Note {
+    schedule::Milestone milestone;
+    MonoTime known_since;  ///< When the desk first named it.
+    std::uint64_t known_in_era = 0;
+  };
   struct Desk {
     MonoTime listed_since;
     Seating seating;
-    schedule::Milestone answered;
+    Note answered;
+    Note replaced;  ///< As in Testimony.
     bool has_note = false;
     schedule::Sighting sighting = schedule::Sighting::kUnknown;
-    MonoTime known_since;  ///< When it first named that milestone.
-    std::uint64_t known_in_era = 0;
     MonoTime asked_at = MonoTime::min();  ///< Of the last inquiry that it has answered.
     MonoTime in_reach_since = kNever;
   };
@@ -44,7 +48,7 @@ class Witnesses {
   /// The schedule is stopped, and the show has a later version, which may name more desks.
   bool lacks_a_version(MonoTime now) const;
   bool has_spoken(MonoTime now, const Desk& desk) const;
-  bool is_given_up(MonoTime now, const Desk& desk) const;
+  bool is_given_up(MonoTime now, const Desk& desk, const Note& note) const;
   void list_answered();
 
   Node& node_;

@@ -34,7 +34,10 @@ Plot plot_of(std::uint64_t seed) {
                                                                                                        8);
 }
 
-StormStage::StormStage(std::uint64_t seed) : chance(~seed), drill(drill::parse_drill(drill_text(seed))) {
+StormStage::StormStage(std::uint64_t seed) : StormStage(seed, drill_text(seed)) {}
+
+StormStage::StormStage(std::uint64_t seed, const std::string& text)
+    : chance(~seed), drill(drill::parse_drill(text)) {
   world.run_for(250ms);
   cluster.start_events();
   for (const Id id : layout->node_order) {

@@ -14,6 +14,8 @@ Plot plot_of(std::uint64_t seed);
 /// A small show that has yet to be founded. Its layout is drawn from the seed.
 struct StormStage {
   explicit StormStage(std::uint64_t seed);
+  /// With the layout of this drill file.
+  StormStage(std::uint64_t seed, const std::string& text);
 
   Duration between(Duration least, Duration most) { return least + scaled(most - least, chance.share()); }
   auto pick(const auto& items) {
