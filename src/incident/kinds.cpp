@@ -169,7 +169,7 @@ constexpr auto kKinds = std::to_array<Kind>({
      "Use a desk that reaches those routers, and mend the network between the hubs."},
     {"schedule_isolated", kSchedule, kProduct, kAtRisk,
      "The routers of {} are cut off, and acknowledge nothing",
-     "Mend the link to a venue or to the other routers. If it has been moved, use a desk that reaches its "
+     "Mend the links to the desks or the venues. If it has been moved, use a desk that reaches its "
      "new routers."},
     {"store_cloned", kSetup, kSubject, kAtRisk, "Two machines have run as {} on clones of one disk",
      "Keep the one that has exited off, or empty its store before it starts again."},
