@@ -110,7 +110,8 @@ void TokenSync::take(MonoTime now, Id from, const TokenAnswer& answer) {
   if (partner == nullptr || !partner->is_witness || answer.asked > now) return;
   partner->has_table |= !answer.table && !answer.may_be_replaced && answer.asked >= partner->first_asked;
   const auto has_reached = [&](const auto& entry) {
-    return std::ranges::count_if(entry.second.routers, [&](Id router) { return has_table(now, router); }) >= 2;
+    return std::ranges::count_if(entry.second.routers, [&](Id router) { return has_table(now, router); }) >=
+           2;
   };
   if (!is_everywhere_ && std::ranges::all_of(node_.show().productions, has_reached)) note_everywhere();
   if (node_.self().role == Role::kDesk && !answer.is_confirmed) return;

@@ -156,8 +156,12 @@ void DeskCommands::submit(MonoTime now, Press press, Done done) {
   }
   windows_[production].add(command);
   const std::uint64_t* earlier_era = lookup(unsettled_eras_, key);
-  in_flight_[turn] = {production,      std::move(command),    now + kAnswerTimeout,
-                      std::move(done), std::move(token_hash), earlier_era != nullptr ? *earlier_era : node_.seatings().of(production).era};
+  in_flight_[turn] = {production,
+                      std::move(command),
+                      now + kAnswerTimeout,
+                      std::move(done),
+                      std::move(token_hash),
+                      earlier_era != nullptr ? *earlier_era : node_.seatings().of(production).era};
 }
 
 void DeskCommands::number(MonoTime now, Press& press) {
@@ -315,12 +319,14 @@ Answer DeskCommands::across_eras(const Answer& answer, std::uint64_t era) const 
 }
 
 void DeskCommands::note_unsettled(const InFlight& flight) {
-  while (!unsettled_.empty() && (unsettled_.front().until < flight.expires - kAnswerTimeout || unsettled_.size() >= kMostUnsettled)) {
+  while (!unsettled_.empty() && (unsettled_.front().until < flight.expires - kAnswerTimeout ||
+                                 unsettled_.size() >= kMostUnsettled)) {
     unsettled_eras_.erase(unsettled_.front().key);
     unsettled_.pop_front();
   }
   const CommandKey key = key_of(flight.command);
-  if (unsettled_eras_.emplace(key, flight.first_era).second) unsettled_.push_back({key, flight.expires + kRetriedFor});
+  if (unsettled_eras_.emplace(key, flight.first_era).second)
+    unsettled_.push_back({key, flight.expires + kRetriedFor});
 }
 
 void DeskCommands::give(const Answer& answer) {

@@ -38,8 +38,8 @@ class DeskCommands {
     Done done;
     std::string token_hash;
     std::uint64_t first_era = 0;  ///< The production's, when the desk first had this command.
-    Duration interval{};      ///< Between tries. Zero until the first.
-    bool is_decided = false;  ///< Only its answer is still to come.
+    Duration interval{};          ///< Between tries. Zero until the first.
+    bool is_decided = false;      ///< Only its answer is still to come.
     Reason why_unknown = Reason::kNoAnswer;
   };
   /// An answer that is on only two disks. If one of those went back, the other two routers would start

@@ -22,7 +22,8 @@ void add_gateways(const Show& show, const Production& production, std::set<Id>& 
 
 bool is_most(const std::vector<Id>& voters, const Electorate::Test& grants) {
   const std::ptrdiff_t twice = 2 * std::ranges::count_if(voters, grants);
-  return !voters.empty() && (twice > std::ssize(voters) || (twice == std::ssize(voters) && grants(voters[0])));
+  return !voters.empty() &&
+         (twice > std::ssize(voters) || (twice == std::ssize(voters) && grants(voters[0])));
 }
 
 }  // namespace

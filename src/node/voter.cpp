@@ -46,16 +46,18 @@ bool Voter::on_request(MonoTime now, const Message& message) {
   if (!request) return false;
   Votes votes{request->asked};
   for (const auto& [production, motion] : request->motions)
-    votes.cast[production] = vote(now, message.from, production, motion);
+    votes.cast[production] = vote(now, message.from, production, *request);
   if (message.from == node_.self().id) {
     node_.call(now, message.from, Topic::kVotes, votes);
   } else {
-    node_.send(now, message.from, Topic::kVotes, votes, request->is_pressing ? Haste::kUrgent : Haste::kQuiet);
+    node_.send(now, message.from, Topic::kVotes, votes,
+               request->is_pressing ? Haste::kUrgent : Haste::kQuiet);
   }
   return true;
 }
 
-Vote Voter::vote(MonoTime now, Id router, Id production, const Motion& motion) {
+Vote Voter::vote(MonoTime now, Id router, Id production, const VoteRequest& request) {
+  const Motion& motion = request.motions.at(production);
   record_.show = node_.show().id;
   advance(production, node_.seatings().of(production).era, true);
   // Such an era may have a higher number than the one in force, after a restore.
@@ -63,11 +65,11 @@ Vote Voter::vote(MonoTime now, Id router, Id production, const Motion& motion) {
                        node_.seatings().has_ended(production, {.era = motion.era});
   Vote vote;
   if (motion.era != 0 && !is_void) {
-    vote.verdict = motion.kind == Motion::Kind::kBid ? promise(now, router, production, motion.era)
+    vote.verdict = motion.kind == Motion::Kind::kBid ? promise(now, router, production, request)
                                                      : grant(now, router, production, motion);
   }
   const Stance& stance = record_.stances[production];
-  vote.bid_above = stance.is_on_record || stance.era == 0 ? stance.era : stance.era - 1;
+  vote.bid_above = stance.bid_above(request);
   if (motion.wants_electorate) vote.electorate = stance.electorate;
   return vote;
 }
@@ -88,9 +90,11 @@ Vote::Verdict Voter::grant(MonoTime now, Id router, Id production, const Motion&
   return Vote::Verdict::kYes;
 }
 
-Vote::Verdict Voter::promise(MonoTime now, Id router, Id production, std::uint64_t era) {
-  const Stance& stance = record_.stances[production];
-  if (era < stance.era || (era == stance.era && stance.is_on_record)) return Vote::Verdict::kOutranked;
+Vote::Verdict Voter::promise(MonoTime now, Id router, Id production, const VoteRequest& request) {
+  Stance& stance = record_.stances[production];
+  const std::uint64_t era = request.motions.at(production).era;
+  if (era <= stance.bid_above(request)) return Vote::Verdict::kOutranked;
+  stance.promised_to = request.catalogue;
   advance(production, era, false);
   Dealings& dealings = dealings_[production];
   // A router that bids has given up its own grant.

@@ -22,9 +22,14 @@ class Voter {
 
  private:
   struct Stance {
-    std::uint64_t era = 0;      ///< No earlier one is granted.
-    bool is_on_record = false;  ///< Otherwise that era has only been bid for.
-    Electorate electorate;      ///< As in Vote.
+    std::uint64_t era = 0;            ///< No earlier one is granted.
+    bool is_on_record = false;        ///< Otherwise that era has only been bid for.
+    std::array<Id, 3> promised_to{};  ///< The catalogue that may record it.
+    Electorate electorate;            ///< As in Vote.
+
+    std::uint64_t bid_above(const VoteRequest& request) const {
+      return era == 0 || is_on_record || request.catalogue != promised_to ? era : era - 1;
+    }
   };
   struct Record {
     ShowId show{};
@@ -36,9 +41,9 @@ class Voter {
     std::uint64_t saved_by = 0;            ///< The save that has its era.
   };
 
-  Vote vote(MonoTime now, Id router, Id production, const Motion& motion);
+  Vote vote(MonoTime now, Id router, Id production, const VoteRequest& request);
   Vote::Verdict grant(MonoTime now, Id router, Id production, const Motion& motion);
-  Vote::Verdict promise(MonoTime now, Id router, Id production, std::uint64_t era);
+  Vote::Verdict promise(MonoTime now, Id router, Id production, const VoteRequest& request);
   void advance(Id production, std::uint64_t era, bool is_on_record);
   void save();
 

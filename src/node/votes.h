@@ -27,6 +27,9 @@ struct Motion {
 struct VoteRequest {
   MonoTime asked;  ///< By the router's clock.
   bool is_pressing = false;
+  /// The catalogue's routers, sorted. Hubs that are cut apart may each have a catalogue, and bid for one
+  /// number.
+  std::array<Id, 3> catalogue{};
   std::map<Id, Motion> motions;  ///< By production.
 };
 
@@ -40,7 +43,7 @@ struct Vote {
   };
 
   Verdict verdict = Verdict::kNone;
-  std::uint64_t bid_above = 0;  ///< It takes bids only for later eras than this.
+  std::uint64_t bid_above = 0;  ///< From that catalogue, it takes bids only for later eras than this.
   /// That of the last version on which it has seen the schedule run. A forced file may have added voters,
   /// which the routers that it replaces do not count.
   std::optional<Electorate> electorate;

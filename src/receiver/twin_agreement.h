@@ -29,8 +29,8 @@ struct TwinNote {
   FrameNumber last_picture = 0;  ///< What the sender would repeat. 0 for black.
   bool follows_on = false;       ///< It knows what the pair played just before.
   TwinCount count;
-  std::uint32_t settings = 0;  ///< With a promise: it will send the frame by these, or not at all.
-  std::uint32_t holds = 0;     ///< Without one: the content that it is about to play, if it has said.
+  std::uint32_t settings = 0;    ///< With a promise: it will send the frame by these, or not at all.
+  std::uint32_t holds = 0;       ///< Without one: the content that it is about to play, if it has said.
   std::array<Id, 2> replicas{};  ///< Those whose pictures it takes.
 
   auto operator<=>(const TwinNote&) const = default;
@@ -103,7 +103,7 @@ class TwinAgreement {
     std::array<std::optional<ReplicaWord>, 2> replicas;
     std::optional<std::uint32_t> promised;  ///< By this twin.
     std::uint32_t promised_settings = 0;
-    std::uint32_t held = 0;  ///< By this twin, as in TwinNote::holds.
+    std::uint32_t held = 0;           ///< By this twin, as in TwinNote::holds.
     bool has_other_replicas = false;  ///< The twin takes pictures of which this one's replicas know nothing.
 
     /// The two replicas' words as one, if both have come, and speak for all that the twin can have.

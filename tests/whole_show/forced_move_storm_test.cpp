@@ -15,6 +15,8 @@ TEST_P(ForcedMoveStorms, LeaveReplacedRoutersNoDefiniteAnswer) {
   EXPECT_THAT(outcome.counts, testing::Contains(testing::Key("commands answered ack")));
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, ForcedMoveStorms, testing::Range<std::uint64_t>(1, 13));
+/// Both hubs are given the order, and their catalogues call the same era.
+INSTANTIATE_TEST_SUITE_P(RivalOrders, ForcedMoveStorms, testing::Values<std::uint64_t>(98));
 
 }  // namespace
 }  // namespace framelock::sim

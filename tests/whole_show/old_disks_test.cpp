@@ -91,8 +91,11 @@ class OldDisks : public testing::Test {
     order();
   }
   Press numbered(Action action) const {
-    return {.operator_name = "anna", .sender = "panel", .sequence = 1,
-            .pressed_frame = studio.show->rate.frame_at(studio.world.now()), .production = kHome,
+    return {.operator_name = "anna",
+            .sender = "panel",
+            .sequence = 1,
+            .pressed_frame = studio.show->rate.frame_at(studio.world.now()),
+            .production = kHome,
             .action = std::move(action)};
   }
   /// Returns at once. The answer is set when it comes.

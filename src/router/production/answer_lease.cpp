@@ -63,7 +63,8 @@ void AnswerLease::hear(MonoTime now, Id voter, MonoTime asked, const Vote& vote)
   // A question from the very turn in which the aim changed may have been about either.
   if (asked > now || asked <= std::max(heard.asked, aimed_at_)) return;
   heard = {asked, vote.verdict, vote.bid_above};
-  if (vote.electorate && vote.electorate->version > last_run_under_.version) last_run_under_ = *vote.electorate;
+  if (vote.electorate && vote.electorate->version > last_run_under_.version)
+    last_run_under_ = *vote.electorate;
 }
 
 const AnswerLease::Heard* AnswerLease::heard_since(Id voter, MonoTime time) const {
@@ -79,7 +80,9 @@ bool AnswerLease::lasts_until(MonoTime time) const {
   return aim_.kind == Motion::Kind::kGrant && grants(node_.self().id) && electorate_.gives_lease(grants);
 }
 
-bool AnswerLease::is_held(MonoTime now, std::uint64_t era) const { return era == aim_.era && lasts_until(now); }
+bool AnswerLease::is_held(MonoTime now, std::uint64_t era) const {
+  return era == aim_.era && lasts_until(now);
+}
 
 bool AnswerLease::is_lost(MonoTime now) const { return now > aimed_at_ + kTimeToAsk && !lasts_until(now); }
 
@@ -98,7 +101,8 @@ bool AnswerLease::is_outranked(MonoTime now) const {
 /// To remove a node from the file is the engineer's word that it is off.
 bool AnswerLease::would_shut_out(const Electorate::Test& has_promised) const {
   const auto is_removed = [&](Id voter) { return !node_.show().nodes.contains(voter); };
-  return electorate_.shuts_out(has_promised, is_removed) && last_run_under_.shuts_out(has_promised, is_removed);
+  return electorate_.shuts_out(has_promised, is_removed) &&
+         last_run_under_.shuts_out(has_promised, is_removed);
 }
 
 bool AnswerLease::could_win(MonoTime now) const {
@@ -121,10 +125,17 @@ bool AnswerLease::has_won(MonoTime now, std::uint64_t era) const {
   const auto is_awaited = [&](const auto& each) {
     return each.second.verdict == Verdict::kGrantRunning && now < aimed_at_ + kAnswerLease + kStaleAfter;
   };
-  return std::ranges::none_of(heard_, is_awaited) && would_shut_out([&](Id voter) {
+  // Gateways are trusted less, so one alone stops no order.
+  const auto has_a_rival = [&](const auto& each) {
+    return each.second.verdict == Verdict::kOutranked &&
+           node_.show().nodes.at(each.first).is_router_or_desk();
+  };
+  const auto has_promised = [&](Id voter) {
     const Heard* heard = lookup(heard_, voter);
     return heard != nullptr && heard->verdict == Verdict::kYes;
-  });
+  };
+  return std::ranges::none_of(heard_, is_awaited) && std::ranges::none_of(heard_, has_a_rival) &&
+         would_shut_out(has_promised);
 }
 
 std::vector<Id> AnswerLease::silent_voters(MonoTime now) const {

@@ -13,13 +13,12 @@ class AnswerLease {
   /// What the router is after.
   struct Aim {
     Motion::Kind kind = Motion::Kind::kGrant;
-    std::uint64_t era = 0;   ///< As in Motion.
+    std::uint64_t era = 0;  ///< As in Motion.
     bool is_running = false;
     bool may_order = false;  ///< It finds out whether a bid could be won.
   };
 
-  AnswerLease(const Node& node, Id production, MonoTime now)
-      : node_(node), id_(production), aimed_at_(now) {}
+  AnswerLease(const Node& node, Id production, MonoTime now) : node_(node), id_(production), aimed_at_(now) {}
 
   void on_show();
   void aim(MonoTime now, const Aim& aim);

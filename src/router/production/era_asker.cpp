@@ -10,6 +10,8 @@ constexpr Duration kAskEvery = 100ms;
 constexpr Duration kDoubtSettles = 3s;
 /// Long enough for a catalogue that was ordered to start at the same time.
 constexpr Duration kOrderLasts = 15s;
+/// An order that has taken this long may have lost voters to another hub's, and must outrank that.
+constexpr Duration kOutrankAgainAfter = 6s;
 
 }  // namespace
 
@@ -104,7 +106,9 @@ MonoTime EraAsker::poll(MonoTime now) {
   if (is_well && !insists_) return kNever;
   if (now < ask_at_) return ask_at_;
   // A promise is never taken back, so none is asked for unless enough can be had.
-  if (is_ordered(now) && !to_outrank_ && lease_.could_win(now)) {
+  if (is_ordered(now) && (!to_outrank_ || now >= outranked_at_ + kOutrankAgainAfter) &&
+      lease_.could_win(now)) {
+    outranked_at_ = now;
     const bool trusts_media_peers = insists_ || usher_.is_outdated(now);
     to_outrank_ = std::max(lease_.era_to_outrank(now), trusts_media_peers ? usher_.era_at_media_peers() : 0);
   }

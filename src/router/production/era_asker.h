@@ -46,6 +46,7 @@ class EraAsker {
   Id survivor_{};                 ///< As in StartOrder.
   /// The latest era that others knew of, when enough voters had first answered for the order to be won.
   std::optional<std::uint64_t> to_outrank_;
+  MonoTime outranked_at_;  ///< When that was found.
   std::uint64_t bid_ = 0;  ///< The era that the catalogue is ready to record by the order.
   bool insists_ = false;   ///< The order stands though the schedule runs, since that may answer no more.
 };

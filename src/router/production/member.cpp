@@ -400,11 +400,11 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   }
   if (now < forked_alarm_until_) status.alarm("schedule_forked", name, forked_alarm_);
   if (era_asker_.is_superseded(now)) {
-    status.alarm(
-        "schedule_superseded", name,
-        "Its desks, venues or receivers say that it has been ordered to start on other routers, which this one "
-        "does not reach. This router takes no more commands for it. Use a desk that reaches those. "
-        "If they are gone for good, order a start, which goes on without what they acknowledged.");
+    status.alarm("schedule_superseded", name,
+                 "Its desks, venues or receivers say that it has been ordered to start on other routers, "
+                 "which this one "
+                 "does not reach. This router takes no more commands for it. Use a desk that reaches those. "
+                 "If they are gone for good, order a start, which goes on without what they acknowledged.");
   } else if (on_time(now) && lease_.is_lost(now) && lease_.hears_a_desk(now)) {
     status.alarm("schedule_isolated", name,
                  fmt::format("This router does not reach {}, so it may have been ordered to start on other "

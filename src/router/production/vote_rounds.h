@@ -28,13 +28,16 @@ class VoteRounds {
 
   void send(MonoTime now, Id voter, VoteRequest request) {
     request.asked = now;
+    request.catalogue = node_.show().catalogue;
+    std::ranges::sort(request.catalogue);
     if (voter == node_.self().id) return node_.call(now, voter, Topic::kVoteRequest, request);
     if (node_.show().nodes.at(voter).role != Role::kRouter) {
       node_.keep(now, voter, Attention::kIdle);
     } else if (now >= began_ + kCallRoutersAfter) {
       node_.keep(now, voter, Attention::kSteady);
     }
-    node_.send(now, voter, Topic::kVoteRequest, request, request.is_pressing ? Haste::kUrgent : Haste::kQuiet);
+    node_.send(now, voter, Topic::kVoteRequest, request,
+               request.is_pressing ? Haste::kUrgent : Haste::kQuiet);
   }
 
   Node& node_;

@@ -97,7 +97,12 @@ class ForcedMoveStorm {
       ++stage_.outcome.counts[fmt::format("commands answered {}", to_string(answer.result))];
       // A router that is far away may have given it just before the era began.
       if (answer.result != Result::kUnknown && has_been_left_behind(*desk, stage_.world.now() - 200ms))
-        complain(fmt::format("replaced routers answer: {} at {}", to_string(answer.result), desk->self().name));
+        complain(
+            fmt::format("replaced routers answer: {} at {}", to_string(answer.result), desk->self().name));
+      const auto* take = std::get_if<Take>(&press.action);
+      stage_.note(fmt::format("  {} answers the {}: {} {}", desk->self().name,
+                              take != nullptr ? fmt::format("booking for {}", take->not_before) : "lock",
+                              to_string(answer.result), explain(answer.reason)));
       done(answer);
     };
     desk->post([=](MonoTime now) { desk->submit(now, press, hear); });
@@ -106,8 +111,12 @@ class ForcedMoveStorm {
   /// Ben's locks have some of Anna's bookings refused. She retries others at any desk.
   void press() {
     const FrameNumber now = stage_.drill.rate.frame_at(stage_.world.now());
-    Press press{.operator_name = "ben", .sender = std::to_string(++presses_), .sequence = 1,
-                .pressed_frame = now, .production = kHome, .action = Lock{kOutput, stage_.chance.happens(0.3)}};
+    Press press{.operator_name = "ben",
+                .sender = std::to_string(++presses_),
+                .sequence = 1,
+                .pressed_frame = now,
+                .production = kHome,
+                .action = Lock{kOutput, stage_.chance.happens(0.3)}};
     if (stage_.chance.happens(0.2)) return submit(stage_.pick(stage_.desks), press, [](const Answer&) {});
     Booking& booking = bookings_.emplace_back(Booking{now + 10'000 + 2 * presses_, stage_.world.now()});
     press.operator_name = "anna";
@@ -118,7 +127,8 @@ class ForcedMoveStorm {
     };
     submit(stage_.pick(stage_.desks), press, hear);
     if (stage_.chance.happens(0.3))
-      stage_.world.after(stage_.between(0s, 3s), [=, this] { submit(stage_.pick(stage_.desks), press, hear); });
+      stage_.world.after(stage_.between(0s, 3s),
+                         [=, this] { submit(stage_.pick(stage_.desks), press, hear); });
   }
 
   void search() {
@@ -143,9 +153,8 @@ class ForcedMoveStorm {
     if (desk == nullptr) return;
     if (desk->version()->number > file.approval.follows) order(through);
     if (!is_forced_) {
-      desk->apply(file, [this](const ApplyAnswer& answer) {
-        is_forced_ |= answer.result == ApplyResult::kApplied;
-      });
+      desk->apply(
+          file, [this](const ApplyAnswer& answer) { is_forced_ |= answer.result == ApplyResult::kApplied; });
     }
   }
 
@@ -186,7 +195,8 @@ class ForcedMoveStorm {
     }
     for (const Id id : stage_.desks) {
       const auto is_acknowledged = std::make_shared<bool>();
-      submit(id, {.operator_name = "ben", .sender = "ben", .production = kHome, .action = Lock{kOutput, false}},
+      submit(id,
+             {.operator_name = "ben", .sender = "ben", .production = kHome, .action = Lock{kOutput, false}},
              [=](const Answer& answer) { *is_acknowledged = answer.result == Result::kAck; });
       stage_.world.run_for(1s);
       const Desk* desk = desk_at(id);
@@ -195,7 +205,8 @@ class ForcedMoveStorm {
         continue;
       }
       for (const Production& each : {desk->show().productions.at(kHome), catalogue_of(desk->show())}) {
-        if (!std::ranges::is_permutation(each.routers, each.wanted)) found.push_back(each.name + " is moving");
+        if (!std::ranges::is_permutation(each.routers, each.wanted))
+          found.push_back(each.name + " is moving");
       }
     }
     return found;
@@ -223,7 +234,8 @@ class ForcedMoveStorm {
       if (booking.was_acknowledged && !cuts.contains(booking.frame))
         complain(fmt::format("lost command: the booking for frame {}", booking.frame));
       if (booking.was_refused && cuts.contains(booking.frame))
-        complain(fmt::format("wrong answer: the booking for frame {} was refused, and stands", booking.frame));
+        complain(
+            fmt::format("wrong answer: the booking for frame {} was refused, and stands", booking.frame));
     }
   }
 
