@@ -220,7 +220,8 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
     for (auto cut = cuts.lower_bound(first_frame_to_review(state, open - 1) + 1); cut != cuts.end(); ++cut)
       note_loss(*cut, cut->first >= open ? broken : broken_in_the_dark);
   }
-  std::erase_if(state.outputs, ends);
+  if (std::erase_if(state.outputs, ends) > 0)
+    state.last_commands.forget_outputs([&](Id output) { return !state.outputs.contains(output); });
   undo_dark_bookings(state, std::max(open, adopt.cold), adopt.replaced, std::move(broken_in_the_dark));
   std::vector<Sweep> sweeps = sweeps_of(state, adopt.replaced);
   for (const auto& [id, shape] : adopt.outputs) {
