@@ -219,6 +219,7 @@ The last column names what a later entry has replaced.
 | [stray-after-a-restart-with-two-legs](bug-stray-after-a-restart-with-two-legs.md) | A gateway that restarted in a two-leg camera's pause aired a stray. |
 | [new-camera-waits-for-an-old-encoder](bug-new-camera-waits-for-an-old-encoder.md) | A camera that was added again waited for its old encoder. |
 | [idle-inserters-legs-never-match](bug-idle-inserters-legs-never-match.md) | The two legs of an idle inserter were never one sender. |
+| [witness-answer-ends-a-search](bug-witness-answer-ends-a-search.md) | An answer to the desk's witness ended a search. |
 | [slow-lan-turns-the-standby-off](bug-slow-lan-turns-the-standby-off.md) | A LAN of 1.2 ms turned the standby off. |
 | [timekeepers-paused-in-turn](bug-timekeepers-paused-in-turn.md) | Two timekeepers that were paused in turn moved the show. |
 | [woken-receiver-skips-a-frame](bug-woken-receiver-skips-a-frame.md) | A woken receiver skipped a frame that it was in time for. |

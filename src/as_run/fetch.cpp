@@ -44,7 +44,8 @@ bool AsRunFetch::is_behind(const Reach& one, const Reach& other) const {
 
 void AsRunFetch::on_answer(MonoTime now, Id router, std::uint64_t number, AsRunAnswer& answer) {
   Reader* reader = lookup(readers_, router);
-  if (reader == nullptr || reader->asking != number) return;
+  // The witness asks under number 0, which is also that of a reader between two pages.
+  if (reader == nullptr || number == 0 || reader->asking != number) return;
   due_ = now;
   // The index that came with its first page counts, since that page may lack what it has copied since.
   if (answer.index) {

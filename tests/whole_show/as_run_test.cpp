@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "as_run/fetch.h"
 #include "as_run/log.h"
 #include "as_run_rig.h"
 #include "desk/api/as_run_text.h"
@@ -297,6 +298,17 @@ TEST(AsRunLog, NoTakeIsAcknowledgedWhileNoRouterHasRoomForItsRow) {
   EXPECT_EQ(take.result, Result::kUnknown);
   EXPECT_EQ(take.reason, Reason::kLogFull);
   EXPECT_EQ(studio.shown(studio.leaving_in(0s)), "v1/cam3");
+}
+
+TEST(AsRunLog, AnAnswerToTheWitnessEndsNoSearch) {
+  Studio studio;
+  const MonoTime now = studio.desk().timebase().mono(studio.world.now());
+  AsRunFetch search(studio.desk(), now, {}, {});
+  for (const std::string& router : kRouters) {
+    AsRunAnswer only_an_index{.index = LogIndex()};
+    search.on_answer(now, id_of(router), AsRunMessage().number, only_an_index);
+  }
+  EXPECT_TRUE(search.poll(now).has_value()) << "it has yet to ask for its first pages";
 }
 
 TEST(AsRunLog, KnownBugOneSlowRouterHoldsUpNoExport) {
