@@ -1,6 +1,6 @@
 #include "node/electorate.h"
 
-#include <gtest/gtest.h>
+#include "show/shows.h"
 
 namespace framelock {
 namespace {
@@ -38,6 +38,19 @@ TEST(Electorate, OutlastsAnyOneNodeButItsOnlyDesk) {
     for (int dead = 0; dead < 2 + gateways + 3; ++dead)
       EXPECT_TRUE(electorate(2, gateways, 3).gives_lease(among(~(1U << dead)))) << gateways << " " << dead;
   }
+}
+
+TEST(Electorate, CountsACascadeAsTheVenuesBehindIt) {
+  const ShowPtr show =
+      parse_show(small_show() +
+                     "venues = [\"v1\"]\n[[production]]\nname = \"es\"\noutputs = 1\nvenues = [\"v2\"]\n"
+                     "cascade = [\"world/out1\"]\ndelay_ms = 400\n",
+                 "show.toml");
+  const auto gateways = [&](const char* production) {
+    return names(*show, electorate_of(*show, show->productions.at(id_of(production))).gateways);
+  };
+  EXPECT_THAT(gateways("world"), testing::ElementsAre("v1"));
+  EXPECT_THAT(gateways("es"), testing::ElementsAre("v1", "v2"));
 }
 
 TEST(Electorate, TakesTheEngineersWordThatARemovedDeskIsOff) {

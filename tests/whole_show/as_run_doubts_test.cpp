@@ -628,6 +628,7 @@ class MoveToNewMachines : public testing::Test {
     for (const std::string& router : kRouters) {
       if (lists_old_routers) break;
       show.nodes.erase(id_of(router));
+      std::erase(show.node_order, id_of(router));
       std::erase(show.sites.at(id_of("a")).routers, id_of(router));
     }
     return std::make_shared<const Show>(std::move(show));

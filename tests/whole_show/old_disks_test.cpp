@@ -485,6 +485,7 @@ TEST_F(OldDisks, AHubThatReachesNoVenueObeysButAcknowledgesNothingThoughItRestar
   EXPECT_EQ(studio.press(Preview{to(3)}).reason, Reason::kIsolated);
   studio.world.tap = nullptr;
   EXPECT_EQ(studio.press(Preview{to(1)}).result, Result::kAck);
+  studio.world.run_for(2 * kSlowBeat);  // Another router may have been the first to win its lease.
   EXPECT_THAT(alarms(studio, "a/r1", "schedule_isolated"), IsEmpty());
 }
 
@@ -532,6 +533,30 @@ TEST_F(OldDisks, AHubAcknowledgesAtOnceWithoutItsVenueAndADeskWhileItHearsEveryR
     ASSERT_LT(studio.world.now() - pressed, 100ms);
     studio.world.run_for(150ms);
   }
+}
+
+TEST_F(OldDisks, AHubThatLacksItsVenueADeskAndOneRouterAcknowledgesNothing) {
+  stop(studio, {"v1", "b/desk", "b/r1"});
+  studio.world.run_for(2 * kLongBreak);
+  EXPECT_EQ(studio.press(Preview{to(2)}).reason, Reason::kIsolated);
+}
+
+TEST_F(OldDisks, AHubThatHasEveryDeskCannotBeForcedOffThroughADeskThatTheFileAdds) {
+  std::string one_desk = on(kRouters, kRouters);
+  const std::size_t table = one_desk.rfind("[[hub.desk]]");
+  one_desk.erase(table, one_desk.find("[[production]]", table) - table);
+  stop(studio, {"b/desk"});
+  ASSERT_EQ(apply_text(studio, one_desk, Insistence::kForce).result, ApplyResult::kApplied);
+  studio.world.run_for(3s);
+  cut_apart(kHubA, all_but(kHubA));
+  studio.world.run_for(5s);
+  ASSERT_EQ(apply_text(studio, on(kInB, kInB), Insistence::kOrderCatalogue, "b/r1").result,
+            ApplyResult::kApplied);
+  start(studio, {"b/desk"});
+  order();
+  EXPECT_FALSE(studio.view("b").live);
+  EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"), HasSubstr("refused while a/desk"));
+  EXPECT_EQ(studio.press(Lock{kOutput}).result, Result::kAck);
 }
 
 TEST_F(OldDisks, AHubThatIsCutOffWithItsVenueCannotBeForcedOffAndLosesNothing) {
