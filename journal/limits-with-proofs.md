@@ -4,7 +4,7 @@ A known issue becomes a limit only with a proof: two runs that look alike to a n
 
 | limit | the two runs | what is done | test |
 | --- | --- | --- | --- |
-| A replaced hub acknowledges. | It is cut off with a venue, and replaced. Or the other hubs are dead. | It goes on. The log marks those takes, and the desk names them. | `OldDisks.AHubThatWasForcedOffWithItsVenue*` |
+| A replaced hub acknowledges. | It is cut off with a venue, and replaced. Or the other hubs are dead. | No limit after all: [the order is now refused](bug-hub-forced-off-with-its-venue.md). | `OldDisks.AHubThatIsCutOffWithItsVenue*` |
 | A take is lost with two disks. | Every disk that held it has gone back, or it never happened. A silent desk knows of it, or is dead. | Three routers start, and `schedule_forked` tells if anyone finds out. | `Starts.KnownBug*`, `MemberTest.KnownBugTwoDisks*` |
 | A clone starts a second schedule. | No desk that it reaches hears the first. Or the first is dead. | The same. | |
 | Two routers wait for an order after a reboot. | The dead router and a dead desk answered a take, and one disk has gone back. Or neither happened. | They wait. | `OldDisks.KnownBugTwoRouters*` |
