@@ -246,6 +246,26 @@ std::vector<std::string> nodes_with_new_own_settings(const Change& change,
   return names;
 }
 
+/// Adds to `lines` what the change does to running nodes, and to `bars` why that needs --restart.
+void describe_restarts(const Change& next, const std::filesystem::path& file, std::vector<std::string>& lines,
+                       std::vector<std::string>& bars) {
+  std::vector<std::string> restarts;
+  for (const Id id : next.from->node_order) {
+    const NodeConfig& node = next.from->nodes.at(id);
+    const auto cause = next.to->nodes.contains(id) ? why_restart(*next.from, node, *next.to) : std::nullopt;
+    if (cause && !changes_only_own_settings(next, node, file)) restarts.push_back(node.name);
+    // The other two routers of each production carry on, so a router's restart costs no frame.
+    if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);
+  }
+  if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
+  if (const auto keepers = nodes_with_new_own_settings(next, file); !keepers.empty()) {
+    lines.push_back(fmt::format(
+        "changes the own settings of {}, which a node takes only from its machine's copy: edit that "
+        "too, and restart the node",
+        fmt::join(keepers, ", ")));
+  }
+}
+
 /// Empty if the desk and the routers have lost theirs.
 std::optional<Version> version_at_desk(const DeskClient& desk) try {
   return fetch_version(desk);
@@ -371,21 +391,7 @@ void change(ApplyOptions options, const DeskClient& desk, const Show& show, cons
         "starts the catalogue again, and drops any version that this desk and this folder lack");
   std::ranges::copy(footing.losses, std::back_inserter(lines));
   if (lines.empty()) lines.emplace_back("changes only comments or layout");
-  std::vector<std::string> restarts;
-  for (const Id id : next.from->node_order) {
-    const NodeConfig& node = next.from->nodes.at(id);
-    const auto cause = next.to->nodes.contains(id) ? why_restart(*next.from, node, *next.to) : std::nullopt;
-    if (cause && !changes_only_own_settings(next, node, options.file)) restarts.push_back(node.name);
-    // The other two routers of each production carry on, so a router's restart costs no frame.
-    if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);
-  }
-  if (!restarts.empty()) lines.push_back(fmt::format("restarts {}", fmt::join(restarts, ", ")));
-  if (const auto keepers = nodes_with_new_own_settings(next, options.file); !keepers.empty()) {
-    lines.push_back(fmt::format(
-        "changes the own settings of {}, which a node takes only from its machine's copy: edit that "
-        "too, and restart the node",
-        fmt::join(keepers, ", ")));
-  }
+  describe_restarts(next, options.file, lines, bars);
   fmt::print("From version {} (by {}), this file:\n  {}\n", from, in_force.file.approval.by,
              fmt::join(lines, "\n  "));
   if (!next.undone.empty()) {

@@ -151,7 +151,7 @@ struct SalvoOfADeadProduction : testing::Test {
   }
   /// The source that each output is left on, once all that is booked has aired.
   Names left_on() {
-    const Views views =
+    const auto views =
         studio.ask<Views>("a", [](Desk& desk, MonoTime now, auto done) { desk.watch_all(now, done); });
     Names sources;
     for (const Id id : {first, second}) {
