@@ -25,7 +25,7 @@ struct TokenOptions {
 /// This machine's copy of the file may be stale. If the show has never run, it has only a series of tokens.
 Version version_in_force(const TokenOptions& options, const Show& show) {
   if (auto last = last_known_version(options.show_file, show)) return *std::move(last);
-  const Version here = newest_version_here(options.show_file).value_or(Version{});
+  Version here = newest_version_here(options.show_file).value_or(Version{});
   const std::optional<ShowKey> key = has_show_key(show.secrets) ? read_show_key(show.secrets) : std::nullopt;
   if (!key || key->id == here.show) return here;
   return {.file = {.pins = {.token_series = first_token_series(show.secrets, key->id)}}};
