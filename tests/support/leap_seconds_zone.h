@@ -17,7 +17,7 @@ class LeapSecondsZone {
     const auto number = [](char last) { return std::string(3, '\0') + last; };
     // RFC 8536: a header that counts one leap second, one type and four letters, and then those.
     scratch.write("zone", "TZif" + std::string(24, '\0') + number(1) + number(0) + number(1) + number(4) +
-                              std::string(6, '\0') + std::string("UTC", 4) + number(100) + number(1));
+                              std::string(6, '\0') + "UTC" + '\0' + number(100) + number(1));
     if (const char* usual = std::getenv("TZ")) usual_ = usual;
     setenv("TZ", (scratch / "zone").c_str(), 1);
     tzset();

@@ -308,6 +308,7 @@ TEST_F(OldDisks, OfAllThreeLeaveTheLogInDoubtThoughTheyKnowNothingOfTheRunThatTh
   put_back(kRouters);
   start(studio, kRouters);
   expect_wait("A desk has answered commands");
+  apply(on(kRouters, kRouters), Insistence::kOrderCatalogue);
   order();
   const Answer take = press_in_b(Take{to(3)});
   ASSERT_EQ(studio.shown(take.frame), "v1/cam3");
