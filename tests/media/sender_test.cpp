@@ -60,7 +60,7 @@ TEST_F(Sending, TheMostUrgentGoesFirst) {
   EXPECT_EQ(commons.pool->used_bytes(), 0);
 }
 
-/// Both paths to hub a carry 10 MB/s, which is a full packet in about 0.11 ms.
+/// Both paths to madrid carry 10 MB/s, which is a full packet in about 0.11 ms.
 class SendingOnLimitedLines : public Sending {
  protected:
   static constexpr double kBytesPerSecond = 1e7;
@@ -68,12 +68,13 @@ class SendingOnLimitedLines : public Sending {
   SendingOnLimitedLines() {
     Limits limits{node.shared_show()};
     for (const Path path : {1, 2}) {
-      limits.ways[{id_of("a"), path}].lines.push_back(
+      limits.ways[{id_of("madrid"), path}].lines.push_back(
           {std::make_shared<LineLimit::FreeAt>(), kBytesPerSecond});
       limits.limited.set(path);
     }
     commons.limits.published.publish(std::move(limits));
     kit.shaper.refresh();
+    kit.show = node.shared_show();
     rig.world.tap = [this](const sim::Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
       bytes_at[{batch.path, now}] += batch.bytes.size();
       batch.for_each_packet([&](Bytes packet) {
@@ -90,9 +91,9 @@ class SendingOnLimitedLines : public Sending {
     const GrainPtr picture = picture_of(commons.pool, Buffer(200'000));
     const Shape shape(picture->bytes, picture->symbol_bytes);
     const Rows data = first_rows(shape.data_rows);
-    sender.add({PacketKind::kOutput, Id{1}, frame, picture,
-                group_symbols({{{id_of("a/r1"), 1}, data}, {{id_of("a/r1"), 2}, data}}, shape), priority,
-                MonoTime(now + 5ms), MonoTime(deadline)});
+    sender.add({PacketKind::kSource, Id{1}, frame, picture,
+                group_symbols({{{id_of("madrid/r1"), 1}, data}, {{id_of("madrid/r1"), 2}, data}}, shape),
+                priority, MonoTime(now + 5ms), MonoTime(deadline)});
   }
 
   std::map<std::pair<Path, Duration>, std::size_t> bytes_at;
