@@ -18,10 +18,16 @@ std::time_t time_of(const ASN1_TIME* time) {
   return timegm(&parts);
 }
 
+bool is_for(ssl::context& tls, const std::string& host) {
+  X509* const own = SSL_CTX_get0_certificate(tls.native_handle());
+  return X509_check_ip_asc(own, host.c_str(), 0) == 1 ||
+         X509_check_host(own, host.c_str(), 0, 0, nullptr) == 1;
+}
+
 }  // namespace
 
-Certificate::Certificate(std::filesystem::path chain, std::filesystem::path private_key)
-    : chain_(std::move(chain)), private_key_(std::move(private_key)) {
+Certificate::Certificate(std::filesystem::path chain, std::filesystem::path private_key, std::string host)
+    : chain_(std::move(chain)), private_key_(std::move(private_key)), host_(std::move(host)) {
   load_if_changed();
   thread_.every(1s, [this] {
     try {
@@ -43,13 +49,16 @@ void Certificate::load_if_changed() {
     return;
   const auto tls = std::make_shared<ssl::context>(ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(tls->native_handle(), TLS1_2_VERSION);
+  // OpenSSL would otherwise wait for a passphrase at the terminal.
+  tls->set_password_callback([](auto... /*size_and_purpose*/) { return std::string(); });
   boost::system::error_code error;
   if (tls->use_certificate_chain_file(chain_, error))
     throw std::runtime_error(fmt::format("certificate {}: {}", chain_.string(), error.message()));
   if (tls->use_private_key_file(private_key_, ssl::context::pem, error) ||
       SSL_CTX_check_private_key(tls->native_handle()) != 1) {
     throw std::runtime_error(
-        fmt::format("private key {}: it cannot be read, or is not the certificate's", private_key_.string()));
+        fmt::format("private key {}: it cannot be read, has a passphrase, or is not the certificate's",
+                    private_key_.string()));
   }
   const auto life_of = [](const X509* one) {
     return Life{time_of(X509_get0_notBefore(one)), time_of(X509_get0_notAfter(one))};
@@ -58,8 +67,25 @@ void Certificate::load_if_changed() {
   STACK_OF(X509)* issuers = nullptr;
   SSL_CTX_get0_chain_certs(tls->native_handle(), &issuers);
   for (int at = 0; at < sk_X509_num(issuers); ++at) lives.push_back(life_of(sk_X509_value(issuers, at)));
-  loaded_.publish({tls, std::move(lives)});
+  Loaded next{tls, std::move(lives)};
+  if (loaded_times_) check_renewal(next);
+  loaded_.publish(std::move(next));
   loaded_times_ = times;
+}
+
+void Certificate::check_renewal(const Loaded& next) const {
+  const auto is_valid = [now = std::time(nullptr)](const Loaded& one) {
+    // An issuer's that has expired may be one that no client needs.
+    return one.lives.front().begins <= now && now < one.lives.front().ends;
+  };
+  const auto in_use = loaded_.get();
+  const auto refuse = [&](std::string_view cause) {
+    throw std::runtime_error(fmt::format("certificate {}: {}", chain_.string(), cause));
+  };
+  if (!is_valid(*in_use)) return;
+  if (!is_valid(next)) refuse("it has expired, or is not valid yet");
+  if (!host_.empty() && is_for(*in_use->context, host_) && !is_for(*next.context, host_))
+    refuse("it is not for " + host_);
 }
 
 void Certificate::report(std::time_t now, const std::string& node, Status& status) const {
@@ -87,11 +113,10 @@ void Certificate::report(std::time_t now, const std::string& node, Status& statu
   }
 }
 
-bool may_be_for(const std::filesystem::path& certificate, const std::string& ip) {
+bool may_be_for(const std::filesystem::path& certificate, const std::string& host) {
   ssl::context tls(ssl::context::tls_server);
   boost::system::error_code error;
-  return tls.use_certificate_chain_file(certificate, error) ||
-         X509_check_ip_asc(SSL_CTX_get0_certificate(tls.native_handle()), ip.c_str(), 0) == 1;
+  return tls.use_certificate_chain_file(certificate, error) || is_for(tls, host);
 }
 
 }  // namespace framelock::http

@@ -16,8 +16,8 @@ namespace framelock::http {
 /// A server's TLS certificate. One that is renewed in the same files is taken up within a second.
 class Certificate {
  public:
-  /// Throws if the files cannot be used.
-  Certificate(std::filesystem::path chain, std::filesystem::path private_key);
+  /// Throws if the files cannot be used. `host` is the name or IP address by which clients call, if known.
+  Certificate(std::filesystem::path chain, std::filesystem::path private_key, std::string host = "");
   ~Certificate() { thread_.stop(); }
 
   // Any thread may call these.
@@ -36,9 +36,12 @@ class Certificate {
   using FileTimes = std::pair<std::filesystem::file_time_type, std::filesystem::file_time_type>;
 
   void load_if_changed();
+  /// Throws if clients would take the certificate in use, and not the next.
+  void check_renewal(const Loaded& next) const;
 
   std::filesystem::path chain_;
   std::filesystem::path private_key_;
+  std::string host_;
   std::optional<FileTimes> loaded_times_;
   Latest<Loaded> loaded_;
   Latest<std::string> refusal_;  ///< Of files that have changed since.
@@ -46,7 +49,7 @@ class Certificate {
   ServiceThread thread_;
 };
 
-/// False only if the file can be read, and its certificate does not name that IP address.
-bool may_be_for(const std::filesystem::path& certificate, const std::string& ip);
+/// False only if the file can be read, and its certificate does not name that host name or IP address.
+bool may_be_for(const std::filesystem::path& certificate, const std::string& host);
 
 }  // namespace framelock::http

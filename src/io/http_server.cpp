@@ -361,7 +361,7 @@ std::shared_ptr<const Certificate> serve(ServiceThread& thread, const ServerConf
   const auto server = std::make_shared<Server>(Server{config, handler});
   const auto tls = config.certificate.empty()
                        ? nullptr
-                       : std::make_shared<Certificate>(config.certificate, config.private_key);
+                       : std::make_shared<Certificate>(config.certificate, config.private_key, config.host);
   listen_tcp(thread, config.listen,
              [server, tls, watch = std::make_shared<BacklogWatch>()](Tcp::socket accepted) {
                DatedSocket socket(std::move(accepted), *watch);

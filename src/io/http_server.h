@@ -23,6 +23,7 @@ struct ServerConfig {
   /// out nor push one out. A known client's goes only if there is no stranger's.
   std::size_t max_connections = 2048;
   Duration request_time = 5s;  ///< From a request's first byte to its last.
+  std::string host;            ///< That the certificate is for.
 };
 
 /// A WebSocket that the handler agrees to.

@@ -7,6 +7,7 @@
 #include "desk/api/panels/tally.h"
 #include "io/certificate.h"
 #include "io/priority.h"
+#include "show/address_kind.h"
 
 namespace framelock {
 namespace {
@@ -25,6 +26,12 @@ http::Headers protective_headers() {
           {"cache-control", "no-store"}};
 }
 
+/// As docs/security.md asks of its certificate.
+std::string certified_host(const NodeConfig& desk) {
+  if (!desk.api.host_name.empty()) return desk.api.host_name;
+  return (is_wildcard(desk.api.listen) ? desk.paths.at(1).address : desk.api.listen).ip_string();
+}
+
 }  // namespace
 
 struct ApiServer::Parts {
@@ -40,8 +47,13 @@ struct ApiServer::Parts {
     follow_admissions();
     context.desk_handle.on_show = [this] { follow_admissions(); };
     const ApiConfig& config = desk.self().api;
-    const auto certificate = http::serve(
-        context.thread, {config.listen, config.certificate, config.private_key, protective_headers()}, api);
+    const auto certificate = http::serve(context.thread,
+                                         {.listen = config.listen,
+                                          .certificate = config.certificate,
+                                          .private_key = config.private_key,
+                                          .headers = protective_headers(),
+                                          .host = certified_host(desk.self())},
+                                         api);
     if (certificate) {
       desk.add_reporter([certificate, &desk](Status& status) {
         certificate->report(std::time(nullptr), desk.self().name, status);
