@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 
 #include "desk/api/json_text.h"
+#include "desk/api/token_scope.h"
 
 namespace framelock {
 namespace {
@@ -63,6 +64,18 @@ void Listeners::listen(const SocketPtr& socket, std::optional<Tap> tap) {
 
 void Listeners::forget(const SocketPtr& socket) {
   if (metered_.erase(socket) + taps_.erase(socket) > 0) ask_receivers();
+}
+
+void Listeners::keep_seen(const SocketPtr& socket, const Grant& grant) {
+  const Show& show = *context_.desk_handle.show();
+  const TokenScope scope(show, grant);
+  const auto is_lost = [&](Id output) { return !show.outputs.contains(output) || !scope.sees(output); };
+  if (std::set<Id>* outputs = lookup(metered_, socket)) std::erase_if(*outputs, is_lost);
+  if (const Tap* tap = lookup(taps_, socket)) {
+    const OutputFlow* level = lookup(show.output_flows, tap->flow);
+    if (level == nullptr || is_lost(level->output)) taps_.erase(socket);
+  }
+  ask_receivers();
 }
 
 void Listeners::ask_receivers() {

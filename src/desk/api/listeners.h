@@ -17,6 +17,8 @@ class Listeners {
   /// Throws an ApiError past the limit.
   void listen(const SocketPtr& socket, std::optional<Tap> tap);
   void forget(const SocketPtr& socket);
+  /// Forgets what the socket has asked for of outputs that `grant` does not see.
+  void keep_seen(const SocketPtr& socket, const Grant& grant);
   /// A reload may have changed the levels of the metered outputs.
   void ask_receivers();
 

@@ -53,8 +53,17 @@ http::Upgrade Streams::upgrade(const http::Request& request, std::string token_h
 void Streams::close_withdrawn() {
   for (Client& client : clients_) {
     const Grant* grant = context_.authorizer.grant(client.token_hash);
-    if (grant == nullptr || *grant != client.grant) dismiss(client);
+    if (grant != nullptr && *grant == client.grant) continue;
+    const bool keeps_some = grant != nullptr && !context_.authorizer.lapse_of(client.token_hash).empty();
+    keeps_some ? narrow(client, *grant) : dismiss(client);
   }
+}
+
+void Streams::narrow(Client& client, const Grant& grant) {
+  client.grant = grant;
+  listeners_.keep_seen(client.socket, grant);
+  // Every client is about to be told of a new show.
+  if (show_ == context_.desk_handle.show()) tell_show(client);
 }
 
 /// The client may take its time to close, so it is told nothing more from now.
@@ -153,15 +162,17 @@ void Streams::follow_show() {
   told_.clear();
   context_.desk_handle.follow_afresh();
   listeners_.ask_receivers();
-  for (Client& client : clients_) {
-    if (client.following.events) client.socket->send(show_event(client.grant));
-    if (client.cameras.empty()) continue;
-    const TokenScope scope(*show_, client.grant);
-    std::vector<Id> cameras = client.cameras;
-    std::erase_if(cameras,
-                  [&](Id camera) { return !scope.sees_camera(camera) || !show_->cameras.contains(camera); });
-    if (cameras != client.cameras) watch(client, std::move(cameras));
-  }
+  for (Client& client : clients_) tell_show(client);
+}
+
+void Streams::tell_show(Client& client) {
+  if (client.following.events) client.socket->send(show_event(client.grant));
+  if (client.cameras.empty()) return;
+  const TokenScope scope(*show_, client.grant);
+  std::vector<Id> cameras = client.cameras;
+  std::erase_if(cameras,
+                [&](Id camera) { return !scope.sees_camera(camera) || !show_->cameras.contains(camera); });
+  if (cameras != client.cameras) watch(client, std::move(cameras));
 }
 
 void Streams::announce() {

@@ -61,6 +61,9 @@ class Streams {
   void on_message(Client& client, const std::string& text);
   void watch(Client& client, std::vector<Id> cameras, bool is_paced = false);
   void dismiss(Client& client);
+  /// Its token has lost some productions to later ones of their names, and keeps others.
+  void narrow(Client& client, const Grant& grant);
+  void tell_show(Client& client);
   /// Tells of a reload, if there has been one.
   void follow_show();
   const http::Socket::Message& show_event(const Grant& grant);
