@@ -7,6 +7,8 @@
 #include "io/certificate.h"
 #include "setup/home.h"
 #include "show/address_kind.h"
+#include "show/draft.h"
+#include "show/hosts.h"
 #include "show/setting.h"
 #include "show/show_file.h"
 #include "time/timecode.h"
@@ -32,9 +34,13 @@ const NodeConfig& choose_desk(const Show& show, const std::string& name) {
 
 std::string host_of(const NodeConfig& desk) {
   const ApiConfig& api = desk.api;
-  if (!api.host_name.empty() && !api.certificate.empty()) return api.host_name;
-  if (!is_wildcard(api.listen)) return api.listen.ip_string();
-  for (const Endpoint& end : desk.paths) {
+  if (!is_wildcard(api.listen))
+    return api.host_name.empty() || api.certificate.empty() ? api.listen.ip_string() : api.host_name;
+  if (!api.host_name.empty() && http::may_be_for(api.certificate, api.host_name)) return api.host_name;
+  // The certificate is for its `address`, so its own network's comes last.
+  std::vector<Endpoint> ends = desk.paths;
+  std::ranges::rotate(ends, ends.begin() + 1);
+  for (const Endpoint& end : ends) {
     if (end.address.is_set() && !is_loopback(end.address) &&
         http::may_be_for(api.certificate, end.address.ip_string()))
       return end.address.ip_string();
@@ -47,6 +53,27 @@ http::Remote remote_of(const NodeConfig& desk) {
   std::error_code unreadable;
   return {host_of(desk), api.listen.port, !api.certificate.empty(),
           std::filesystem::exists(api.certificate, unreadable) ? api.certificate : ""};
+}
+
+/// A press must not wait for a name server, so other nodes' names are not looked up. Null if a desk cannot be
+/// found without one.
+ShowPtr load_without_lookups(const std::filesystem::path& file) try {
+  Hosts hosts(
+      [](const std::string& name) {
+        return names_loopback(name) ? ask_briefly(name) : std::vector<Address>();
+      },
+      "", IfUnknown::kStandIn);
+  Show show = read_draft(read_text_file(file), file, &hosts, {}, Reading::kInForce).show;
+  const auto needs_lookup = [](const auto& node) {
+    const NodeConfig& desk = node.second;
+    return desk.role == Role::kDesk && (desk.api.host_name.empty() || host_of(desk) != desk.api.host_name) &&
+           (is_wildcard(desk.api.listen) ? std::ranges::any_of(desk.paths, is_stand_in, &Endpoint::address)
+                                         : is_stand_in(desk.api.listen));
+  };
+  return std::ranges::any_of(show.nodes, needs_lookup) ? nullptr
+                                                       : std::make_shared<const Show>(std::move(show));
+} catch (const InputError&) {
+  return nullptr;
 }
 
 std::string read_token(const std::filesystem::path& file) {
@@ -167,8 +194,10 @@ std::pair<http::Remote, std::string> DeskClient::access(const std::string& desk)
     throw InputError("FRAMELOCK_TOKEN is empty; give it a token, or unset it to use the engineer's");
 
   const bool is_url = wanted.find("://") != std::string::npos;
-  if (!show_ && (!is_url || token.empty()))
-    show_ = may_be_broken_ ? show_in_use(show_file_) : load_show(show_file_);
+  if (!show_ && (!is_url || token.empty())) {
+    show_ = may_be_broken_ ? show_in_use(show_file_) : load_without_lookups(show_file_);
+    if (!show_) show_ = load_show(show_file_);
+  }
   if (token.empty()) token = read_token(local_token_file(show_->secrets));
   http::Remote remote = is_url ? http::Remote::parse(wanted) : remote_of(choose_desk(*show_, wanted));
   if (!authority_.empty()) remote.authority = authority_;

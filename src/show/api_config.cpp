@@ -139,9 +139,9 @@ void read_numbering(Draft& draft, const Setting& table, ApiConfig& api) {
 ApiConfig read_api(Draft& draft, const Setting& desk, const Address& usual_listen) {
   const Show& show = draft.show;
   ApiConfig api{.listen = desk["listen"].address(usual_listen)};
-  const std::string written = desk["listen"].text("");
-  if (const std::string host = written.substr(0, written.rfind(':')); is_host_name(host))
-    api.host_name = host;
+  // The certificate of a desk that listens on every address is for its `address`.
+  if (const Setting called = desk[is_wildcard(api.listen) ? "address" : "listen"]; called.is_text())
+    api.host_name = host_name_in(called.text());
   if (desk["certificate"] || desk["private_key"]) {
     api.certificate = desk["certificate"].path();
     api.private_key = desk["private_key"].path();

@@ -80,11 +80,16 @@ Address Hosts::find(const std::string& name) try {
 }
 
 std::optional<Address> parse_address(std::string text, Hosts* hosts) {
-  if (const std::string host = text.substr(0, text.rfind(':')); hosts != nullptr && is_host_name(host)) {
+  if (const std::string host = host_name_in(text); hosts != nullptr && !host.empty()) {
     const Address found = hosts->find(host);
     text.replace(0, host.size(), found.v6 ? "[" + found.ip_string() + "]" : found.ip_string());
   }
   return Address::parse(text);
+}
+
+std::string host_name_in(const std::string& address) {
+  const std::string host = address.substr(0, address.rfind(':'));
+  return is_host_name(host) ? host : "";
 }
 
 bool is_host_name(std::string_view text) {

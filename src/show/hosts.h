@@ -54,5 +54,7 @@ std::optional<Address> parse_address(std::string text, Hosts* hosts);
 /// Letters, digits, hyphens and dots (RFC 1123), and the underscores of containers' names, but not what could
 /// be a mistyped IP address.
 bool is_host_name(std::string_view text);
+/// That of "r1.example.net:7000". Empty if the address has none.
+std::string host_name_in(const std::string& address);
 
 }  // namespace framelock
