@@ -9,6 +9,7 @@
 #include "cli/inherited_connections.h"
 #include "io/record_folder.h"
 #include "io/store.h"
+#include "setup/edited_addresses.h"
 #include "setup/home.h"
 #include "show/private_file.h"
 #include "show/secrets.h"
@@ -56,6 +57,11 @@ void join(const JoinOptions& options) {
   RecordFolder records(home.folder());
   if (saved_version(records).value_or(Version{}).number < version.number)
     records.put(std::string(kVersionRecord), encode(version), {});
+  const auto has_answered = [&](const auto& each) {
+    return std::ranges::count(each.second.paths, *router, &Endpoint::address) > 0;
+  };
+  if (std::ranges::any_of(show->nodes, has_answered))
+    records.put(std::string(kJoinedInPlaceRecord), Buffer{1}, {});
   if (!home.exists()) {
     if (node->role == Role::kVenue) note_never_started(records);
     records.put(std::string(kIdentityRecord),

@@ -14,6 +14,7 @@
 #include "node/versions.h"
 #include "proxy/content_monitor.h"
 #include "router/router.h"
+#include "setup/newest_key.h"
 #include "show/input_error.h"
 #include "show/secrets.h"
 
@@ -41,6 +42,15 @@ constexpr Duration kFetchTime = 1500ms;
     spdlog::critical("{}", error.what());
     throw CLI::RuntimeError(1);
   }
+}
+
+std::string replaced_key_refusal(const Show& show, const NodeConfig& node) {
+  return fmt::format(
+      "{}: names a key that is no newer than the one in use, which stays; copy the newest show.key to the "
+      "folder that it came from, or draw one there with `framelock secrets SHOW --new-key`, and hand out "
+      "that "
+      "folder's bundles again after `framelock secrets SHOW`",
+      find_bundle(show, node).string());
 }
 
 void wake_main_thread() { kill(getpid(), kWakeSignal); }
@@ -81,7 +91,9 @@ NodeProcess::NodeProcess(NodeShow& show, const drill::Instruments& instruments, 
 }
 
 NodeSetup NodeProcess::setup(Records& records) {
-  identity_ = load_identity(*show_.show(), config_);
+  const ShowIdentity offered = load_identity(*show_.show(), config_);
+  identity_ = keep_newest_key(show_.records(), offered);
+  if (identity_.key != offered.key) bundle_refusal_.publish(replaced_key_refusal(*show_.show(), config_));
   return {show_.show(), config_.id, keyring_, host_, records, identity_.key};
 }
 
@@ -231,7 +243,10 @@ bool NodeProcess::reload_bundle(Node& node) try {
     throw InputError(fmt::format("{}: is for another show; restart {} if that is meant",
                                  find_bundle(show, show_.self()).string(), config_.name));
   }
-  keyring_.replace(load_next_bundle(show, show_.self(), keyring_.bundle()));
+  const Bundle next = load_next_bundle(show, show_.self(), keyring_.bundle());
+  if (keep_newest_key(show_.records(), identity).key != identity.key)
+    throw InputError(replaced_key_refusal(show, show_.self()));
+  keyring_.replace(next);
   node.post([&node, identity](MonoTime /*now*/) { node.versions().show_key = identity.key; });
   identity_ = identity;
   bundle_refusal_.publish({});

@@ -12,6 +12,11 @@ Address address_of(const Show& show, Id id, std::size_t path) {
   return node != nullptr && path < node->paths.size() ? node->paths[path].address : Address{};
 }
 
+bool is_elsewhere(const Show& copy, const Show& show, Id node) {
+  const Address address = address_of(copy, node, 1);
+  return address.is_set() && address.ip_string() != address_of(show, node, 1).ip_string();
+}
+
 }  // namespace
 
 void drop_outdated(EditedAddresses& addresses, const Show& version) {
@@ -53,15 +58,17 @@ bool can_bind(const NodeConfig& node) {
   });
 }
 
+bool has_catalogue_moved(const Show& copy, const Show& show) {
+  return std::ranges::count_if(show.catalogue, [&](Id router) { return is_elsewhere(copy, show, router); }) >=
+         2;
+}
+
 bool has_show_moved(const Show& copy, const Show& version, Id self, bool is_up_to_date) {
   if (!copy.nodes.contains(self) || !version.nodes.contains(self)) return false;
-  const auto is_elsewhere = [&](Id node) {
-    const Address address = address_of(copy, node, 1);
-    return address.is_set() && address.ip_string() != address_of(version, node, 1).ip_string();
-  };
   // A draft from before the founding counts as up to date too, but no show was founded on the wrong routers.
-  if (is_up_to_date && std::ranges::count_if(version.catalogue, is_elsewhere) >= 2) return true;
-  return is_elsewhere(self) && can_bind(copy.nodes.at(self)) && !can_bind(version.nodes.at(self));
+  if (is_up_to_date && has_catalogue_moved(copy, version)) return true;
+  return is_elsewhere(copy, version, self) && can_bind(copy.nodes.at(self)) &&
+         !can_bind(version.nodes.at(self));
 }
 
 }  // namespace framelock

@@ -6,6 +6,9 @@
 
 namespace framelock {
 
+/// A node's home has this if `framelock join` reached a router at the address that the version gave it.
+inline constexpr std::string_view kJoinedInPlaceRecord = "show/joined-in-place";
+
 /// Drops each that the version has since changed.
 void drop_outdated(EditedAddresses& addresses, const Show& version);
 
@@ -14,6 +17,9 @@ void note_edits(EditedAddresses& addresses, const Show& before, const Show& copy
 
 /// Whether this machine has every address that the node binds.
 bool can_bind(const NodeConfig& node);
+
+/// Whether the copy has most of that show's catalogue at other IP addresses.
+bool has_catalogue_moved(const Show& copy, const Show& show);
 
 /// For a copy that the node has never read before: whether the show has moved to its addresses, as when a
 /// backup is restored elsewhere. Otherwise the copy is just old. `is_up_to_date` says that no version has

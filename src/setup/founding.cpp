@@ -129,7 +129,7 @@ void replace_show_key(const Show& show) {
   if (node == show.node_order.end())
     throw InputError(show.secrets.string() + ": has no bundle that others derive from; copy a router's here");
   const bool was_lost = !has_show_key(show.secrets);
-  draw_show_key(show.secrets, load_identity(show, show.nodes.at(*node)).id);
+  draw_show_key(show.secrets, load_identity(show, show.nodes.at(*node)));
   if (was_lost) finish_founding(show.secrets);  // Its note may have been lost with it.
 }
 

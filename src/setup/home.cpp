@@ -136,8 +136,9 @@ ShowPtr show_run_here(const fs::path& show_file) {
   Show show = *plain;
   const std::vector<Home> homes = Home::all_for(show_file);
   for (const Home& home : boost::adaptors::reverse(homes)) {
-    const auto note = decoded<OwnNote>(RecordFolder::read(home.folder(), kOwnNoteRecord));
+    auto note = decoded<OwnNote>(RecordFolder::read(home.folder(), kOwnNoteRecord));
     if (!note || home.show() != show.id) continue;
+    key_by_id(*note, *plain);
     const LocalValues usual = local_values(*plain, show_file, home.node());
     lay_over(show, {show_file, home.node(), migrated(*note, usual).settings()});
   }

@@ -7,6 +7,7 @@
 #include "migration/notes.h"
 #include "setup/find_home.h"
 #include "setup/founding.h"
+#include "setup/newest_key.h"
 #include "setup/removal.h"
 #include "show/address_kind.h"
 #include "show/change.h"
@@ -80,6 +81,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
                                  find_bundle(*show_, self()).string(), to_string(identity_.id), self().name,
                                  to_string(version_.show)));
   }
+  identity_ = keep_newest_key(records_, identity_);
   if (version_.number == 0) version_.file.show_key = identity_.key;
   if (version_.number == 0 && role == Role::kRouter && !is_founded(show_->secrets))
     upgrade_guard_.emplace(file, version_.file, home_.node());
@@ -188,9 +190,9 @@ void NodeShow::leave(const Dismissal& dismissal) {
 }
 
 void NodeShow::read_own_file(bool is_first_version) {
-  hosts_.hear_version(version_.file.hosts, is_first_version);
-  file_.set_hosts(hosts_.in_use());
   file_.read(version_.file);
+  hosts_.hear_version(write_host_table(file_.own_hosts()) + version_.file.hosts, is_first_version);
+  file_.set_hosts(hosts_.in_use());
 }
 
 NodeShow::Step NodeShow::follow_names(const NameService& names,

@@ -1,7 +1,9 @@
 #include "setup/own_file.h"
 
+#include "io/record_folder.h"
 #include "setup/edited_addresses.h"
 #include "setup/home.h"
+#include "setup/named_listeners.h"
 #include "show/change.h"
 #include "show/digest.h"
 #include "show/edits.h"
@@ -84,6 +86,7 @@ void OwnFile::read(const ShowFile& in_force) try {
   const bool binds = self != nullptr && std::ranges::any_of(self->paths, has_bind);
   LocalValues values =
       local_values(*show, path_, node_, binds ? paths_in_block(own.file, path_, node_) : std::set<Path>());
+  if (self != nullptr && !own.file.hosts.empty()) values.merge(names_of_listeners(own.file, path_, node_));
   // A slip in `secrets` must not keep the node from starting again.
   if (self != nullptr && note_ && differences(values, migrated(*note_, {}).values).contains(kSecretsSetting))
     load_bundle(*show, *self);
@@ -121,10 +124,22 @@ void OwnFile::take_values(OwnNote& note, const Show& plain, Moment moment) const
   std::erase_if(note.inherited, [&](const auto& value) { return !note.values.contains(value.first); });
 }
 
+bool OwnFile::is_left_over() const {
+  if (marked_version(marked_text_, show_id_) > 1) return false;
+  if (records_.get(kJoinedInPlaceRecord)) return true;
+  return std::ranges::any_of(Home::all_for(path_), [&](const Home& home) {
+    const auto record =
+        home.show() != show_id_ ? RecordFolder::read(home.folder(), kOwnNoteRecord) : std::nullopt;
+    const std::optional<OwnNote> note = record ? decode<OwnNote>(*record) : std::nullopt;
+    const ShowPtr then = note ? read_earlier(note->taken_text) : nullptr;
+    return then && !has_catalogue_moved(*show_, *then);
+  });
+}
+
 void OwnFile::take_addresses(OwnNote& note, const Version& version, const Show& plain) const {
   if (const ShowPtr before = read_earlier(note.taken_text)) {
     note_edits(note.addresses, *before, *show_, plain);
-  } else if (has_show_moved(*show_, plain, node_, is_marked_since(version.file))) {
+  } else if (has_show_moved(*show_, plain, node_, is_marked_since(version.file) && !is_left_over())) {
     note_edits(note.addresses, plain, *show_, plain);
   }
   note.taken_text = file_.text;
@@ -174,6 +189,8 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
   show_id_ = version.show;
   matches_ = show_ && digest_of(*show_) == digest_of(*plain);
   if (note_) {
+    // A later version may have other names.
+    if (key_by_id(*note_, *plain)) records_.put(std::string(kOwnNoteRecord), encode(*note_), {});
     keep_old_addresses(*note_, *plain);
     note_ = migrated(*note_, version.number > 0 ? local_values(*plain, path_, node_) : LocalValues());
   }
@@ -181,10 +198,12 @@ ShowPtr OwnFile::lay_over(const Version& version, Moment moment) {
 
   // A setting that is as the version's is left to that, so that it follows its host name.
   const auto differing = [&](const OwnNote& note) {
-    return values_that_differ(*plain, {path_, node_, note.settings()});
+    const LocalValues own = with_added_recorders(note.settings(), *plain, node_);
+    return values_that_differ(*plain,
+                              {path_, node_, with_names_at(own, own, read_host_table(version.file.hosts))});
   };
   const auto values_of = [&](const OwnNote& note) {
-    LocalValues values = differing(note);
+    LocalValues values = with_names_at(differing(note), note.values, hosts_);
     for (const auto& [key, address] : note.addresses) values[key] = address.edited;
     return values;
   };
@@ -242,7 +261,15 @@ bool OwnFile::is_marked_since(const ShowFile& file) const {
 }
 
 ShowPtr OwnFile::with_hosts(const Version& version, const HostTable& hosts) const {
-  return read_for_node(version, {path_, node_, laid_over_, write_host_table(hosts)});
+  return read_for_node(version,
+                       {path_, node_, note_ ? with_names_at(laid_over_, note_->values, hosts) : laid_over_,
+                        write_host_table(hosts)});
+}
+
+HostTable OwnFile::own_hosts() const {
+  HostTable hosts = show_ ? hosts_of_listeners(values_) : HostTable();
+  if (note_) hosts.merge(hosts_of_listeners(note_->values));
+  return hosts;
 }
 
 bool OwnFile::is_edited() const { return show_ && note_ && note_->own != digest_; }

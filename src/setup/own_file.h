@@ -33,6 +33,8 @@ class OwnFile {
 
   /// What `lay_over` last gave, but with host names at these addresses. Throws an InputError if they clash.
   ShowPtr with_hosts(const Version& version, const HostTable& hosts) const;
+  /// The host names at which this machine's own settings listen, which a version may lack.
+  HostTable own_hosts() const;
   /// For each later `lay_over`.
   void set_hosts(HostTable hosts) { hosts_ = std::move(hosts); }
 
@@ -51,6 +53,8 @@ class OwnFile {
  private:
   OwnNote next_note(const Version& version, const Show& plain, Moment moment) const;
   void take_values(OwnNote& note, const Show& plain, Moment moment) const;
+  /// Whether its addresses are from before this show, though with no mark it would pass for version 1's.
+  bool is_left_over() const;
   void take_addresses(OwnNote& note, const Version& version, const Show& plain) const;
   /// An earlier text of the file, read as the present one was. Null if it cannot be.
   ShowPtr read_earlier(const std::string& text) const;

@@ -32,6 +32,13 @@ LocalValues OwnNote::settings() const {
   return all;
 }
 
+bool key_by_id(OwnNote& note, const Show& version) {
+  const OwnNote before = note;
+  for (LocalValues* values : {&note.old_seen, &note.old_used, &note.values, &note.inherited})
+    *values = with_keys_by_id(*values, version);
+  return note != before;
+}
+
 void keep_old_addresses(OwnNote& note, const Show& version) {
   if (note.old_used.empty()) return;
   for (const auto& [id, node] : version.nodes) {

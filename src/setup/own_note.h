@@ -39,7 +39,9 @@ struct OwnNote {
 /// versions, for as long as the machine has no other.
 bool is_of_a_feed(std::string_view key);
 
-/// Call it before `migrated`. It keeps the addresses that were edited in format 5's time.
+/// Call it before `migrated`. As `with_keys_by_id`, for all of the note. Returns whether that changed it.
+bool key_by_id(OwnNote& note, const Show& version);
+/// Likewise before `migrated`. It keeps the addresses that were edited in format 5's time.
 void keep_old_addresses(OwnNote& note, const Show& version);
 /// The note in today's form, with the settings that the node had under it. `usual` are its version's.
 OwnNote migrated(OwnNote note, const LocalValues& usual);

@@ -47,6 +47,12 @@ ShowId read_show_id(const Setting& setting) {
   return ShowId{id};
 }
 
+std::int64_t read_key_date(const Setting& file) {
+  return file["key_date"] ? file["key_date"].integer(1, INT64_MAX / 2) : 0;
+}
+
+std::string key_date_line(std::int64_t date) { return date == 0 ? "" : fmt::format("key_date = {}\n", date); }
+
 std::string mark_of(const Secret& secret) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   SHA256(secret.data(), secret.size(), hash.data());
@@ -68,7 +74,7 @@ BundleFile read_bundle(const std::filesystem::path& file) {
     bundle.spare = read_secret(spare);
   for (const Setting& mark : text["lineage"].list()) read.lineage.push_back(mark.text());
   if (version >= 4) {
-    read.show = {read_show_id(text["show"]), read_secret(text["show_key"])};
+    read.show = {read_show_id(text["show"]), read_secret(text["show_key"]), read_key_date(text)};
     read.node = static_cast<Id>(text["node"].integer(0, UINT32_MAX));
   }
   if (version >= 5 && bundle.key != kRootKey) {
@@ -102,14 +108,15 @@ void write_bundle(const std::filesystem::path& file, std::string_view node, cons
   for (const PairShare& share : bundle.shares)
     shares +=
         fmt::format("{} = \"{:02x}\"\n", shares.empty() ? "share" : "spare_share", fmt::join(share, ""));
-  write_secret_file(file,
-                    fmt::format("# The secret of {}. Copy it to that node's machine, and to no other.\n"
-                                "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}lineage = [{}]\n"
-                                "show = \"{}\"\nshow_key = \"{:02x}\"\nnode = {}\n{}{}",
-                                node, kBundleVersion, static_cast<std::uint32_t>(bundle.key),
-                                fmt::join(bundle.secret, ""), spare, lineage, to_string(contents.show.id),
-                                fmt::join(contents.show.key, ""), static_cast<std::uint32_t>(contents.node),
-                                contents.is_from_first_release ? "upgraded_from = 1\n" : "", shares));
+  write_secret_file(
+      file,
+      fmt::format("# The secret of {}. Copy it to that node's machine, and to no other.\n"
+                  "version = {}\nkey = {}\nsecret = \"{:02x}\"\n{}lineage = [{}]\n"
+                  "show = \"{}\"\nshow_key = \"{:02x}\"\nnode = {}\n{}{}{}",
+                  node, kBundleVersion, static_cast<std::uint32_t>(bundle.key), fmt::join(bundle.secret, ""),
+                  spare, lineage, to_string(contents.show.id), fmt::join(contents.show.key, ""),
+                  static_cast<std::uint32_t>(contents.node), key_date_line(contents.show.key_date),
+                  contents.is_from_first_release ? "upgraded_from = 1\n" : "", shares));
 }
 
 }  // namespace framelock

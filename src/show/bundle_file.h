@@ -29,6 +29,9 @@ Secret draw_secret();
 /// These read hexadecimal digits.
 Secret read_secret(const Setting& setting);
 ShowId read_show_id(const Setting& setting);
+/// A file has no line for a ShowIdentity::key_date of zero.
+std::int64_t read_key_date(const Setting& file);
+std::string key_date_line(std::int64_t date);
 
 /// It tells one secret from another, and gives nothing of either away.
 std::string mark_of(const Secret& secret);

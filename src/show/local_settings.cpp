@@ -15,24 +15,41 @@ namespace fs = std::filesystem;
 constexpr char kBlockMark = '+';    ///< The first port of all the node's paths follows.
 constexpr char kAddressMark = '@';  ///< It binds its address, whose IP follows.
 
+/// It stays the same through a rename. `part` tells an output's hand-offs and recorders apart.
+std::string feeds_key(std::string_view kind, Id owner, std::string_view part = "") {
+  return fmt::format("{} {:08x} {}", kind, static_cast<std::uint32_t>(owner), part);
+}
+
+std::string last_part(const std::string& name) { return name.substr(name.rfind('/') + 1); }
+
+std::string folder_key(const Output& output, const RecorderConfig& recorder) {
+  return feeds_key("folder", output.id, last_part(recorder.name));
+}
+
+/// The `folder` of a recorder's table, below which it has one with its source's name of two parts.
+fs::path tables_folder(const fs::path& recorders) { return recorders.parent_path().parent_path(); }
+
 /// The files of the node's cameras and outputs. `ShowType` may be const.
 template <class ShowType>
 void for_each_feeds_file(ShowType& show, const NodeConfig& node, const auto& visit) {
-  const auto visit_named = [&](std::string_view kind, auto thing, auto& path) {
-    if (!path.empty()) visit(fmt::format("{} {}", kind, thing), path);
+  const auto visit_passphrase = [&](Id owner, std::string_view part, auto& path) {
+    if (!path.empty()) visit(feeds_key("passphrase_file", owner, part), path);
   };
   for (auto& [id, camera] : show.cameras) {
     auto* const source = std::get_if<RtpSource>(&camera.source);
     if (camera.venue == node.site && source != nullptr && source->srt)
-      visit_named("passphrase_file", camera.name, source->srt->passphrase_file);
+      visit_passphrase(id, "", source->srt->passphrase_file);
   }
   for (auto& [id, output] : show.outputs) {
     for (auto& hand_off : output.hand_offs) {
       if (hand_off.receiver == node.id)
-        visit_named("passphrase_file", hand_off.name, hand_off.passphrase_file);
+        visit_passphrase(id, last_part(hand_off.name), hand_off.passphrase_file);
     }
     for (auto& recorder : output.recorders) {
-      if (recorder.receiver == node.id) visit_named("folder", recorder.name, recorder.folder);
+      if (recorder.receiver != node.id) continue;
+      fs::path folder = tables_folder(recorder.folder);
+      visit(folder_key(output, recorder), folder);
+      if constexpr (!std::is_const_v<ShowType>) recorder.folder = folder / recorder.source;
     }
     for (auto& delivery : output.deliveries) {
       for (auto& rtp : delivery.rtp) {
@@ -132,6 +149,48 @@ LocalValues local_values(const Show& show, const fs::path& origin, Id node, cons
     values[kBindSetting] +=
         (is_block ? kBlockMark + end.bind.plus(-path * (1 + self->workers)).to_string() : bind_word(end)) +
         " ";
+  }
+  return values;
+}
+
+LocalValues with_keys_by_id(const LocalValues& values, const Show& show) {
+  const auto id_in = [](const auto& things, const std::string& name) {
+    const auto* const thing = lookup_named(things, name);
+    return thing != nullptr ? thing->id : id_of(name);
+  };
+  LocalValues keyed;
+  for (const auto& [key, value] : values) {
+    const std::string kind = key.substr(0, key.find(' '));
+    const std::string name = key.substr(key.find(' ') + 1);
+    const auto slashes = std::ranges::count(name, '/');
+    if ((kind != "folder" && kind != "passphrase_file") || slashes == 0) {
+      keyed[key] = value;
+    } else if (slashes == 1) {
+      keyed[feeds_key(kind, id_in(show.cameras, name))] = value;
+    } else {
+      const Id output = id_in(show.outputs, name.substr(0, name.rfind('/')));
+      const fs::path path = kind == "folder" ? tables_folder(value) : fs::path(value);
+      keyed[feeds_key(kind, output, last_part(name))] = path.empty() ? "." : path;
+    }
+  }
+  return keyed;
+}
+
+LocalValues with_added_recorders(LocalValues values, const Show& show, Id node) {
+  // By the folder that the show gives them, and then by port, so that those of one table stand together.
+  std::map<fs::path, std::map<int, std::string>> keys;
+  for (const auto& [id, output] : show.outputs) {
+    for (const RecorderConfig& recorder : output.recorders) {
+      if (recorder.receiver == node)
+        keys[tables_folder(recorder.folder)][recorder.listen.port] = folder_key(output, recorder);
+    }
+  }
+  for (const auto& [folder, by_port] : keys) {
+    const auto first =
+        std::ranges::find_if(by_port, [&](const auto& each) { return values.contains(each.second); });
+    if (first == by_port.end()) continue;
+    std::string neighbours = values.at(first->second);
+    for (const auto& [port, key] : by_port) neighbours = values.emplace(key, neighbours).first->second;
   }
   return values;
 }

@@ -33,6 +33,11 @@ LocalValues local_values(const Show& show, const std::filesystem::path& origin, 
 /// One path's word in kBindSetting.
 std::string bind_word(const Endpoint& end);
 
+/// Up to release 6.0.0, folders and passphrase files were keyed by name. This gives them today's keys.
+LocalValues with_keys_by_id(const LocalValues& values, const Show& show);
+/// Gives each of the node's recorders that has no folder in `values` that of its neighbour in its table.
+LocalValues with_added_recorders(LocalValues values, const Show& show, Id node);
+
 /// The key by which a machine takes a node to be elsewhere than the version says. Its value may lack a port.
 std::string address_setting(Id node, std::size_t path);
 

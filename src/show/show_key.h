@@ -13,6 +13,9 @@ namespace framelock {
 struct ShowIdentity {
   ShowId id{};
   PublicKey key{};
+  /// When the key replaced another, in seconds of Unix time, and always later than that one's. Zero for a
+  /// show's first key, and for any that a release before 7.0.0 drew.
+  std::int64_t key_date = 0;
 
   bool operator==(const ShowIdentity&) const = default;
 };
@@ -20,8 +23,9 @@ struct ShowIdentity {
 struct ShowKey {
   ShowId id{};
   SigningKey key;
+  std::int64_t date = 0;  ///< As ShowIdentity::key_date.
 
-  ShowIdentity identity() const { return {id, key.public_key()}; }
+  ShowIdentity identity() const { return {id, key.public_key(), date}; }
 };
 
 /// 16 hexadecimal digits.
@@ -31,7 +35,8 @@ std::filesystem::path show_key_file(const std::filesystem::path& secrets);
 bool has_show_key(const std::filesystem::path& secrets);
 /// Empty if the folder has none. Throws an InputError if it is damaged, or open to other users.
 std::optional<ShowKey> read_show_key(const std::filesystem::path& secrets);
-/// Draws a key, and an id if none is given, and writes them in place of any that the folder has.
-ShowKey draw_show_key(const std::filesystem::path& secrets, ShowId id = {});
+/// Draws a key that follows `replaced`, or a new show's key and id, and writes them in place of any that the
+/// folder has.
+ShowKey draw_show_key(const std::filesystem::path& secrets, const ShowIdentity& replaced = {});
 
 }  // namespace framelock

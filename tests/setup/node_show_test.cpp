@@ -568,6 +568,63 @@ TEST_F(NamedFolder, WaitsForANewNodesNameAndRefusesASlipInAnother) {
   EXPECT_EQ(ip_of("v3") + alarms(), "10.1.3.1");
 }
 
+TEST_F(NamedFolder, FollowsTheNameOfItsOwnMetricsThoughNoVersionHasIt) {
+  lose_key();
+  zone.emplace("monitored", "127.0.0.2");
+  edit(replaced(first, "name = \"v1\"", "name = \"v1\"\nmetrics = \"monitored:9100\""));
+  start("v1");
+  zone.find("monitored")->second = "127.0.0.3";
+  EXPECT_EQ(follow(false), Step::kRestart);
+  EXPECT_EQ(node->self().metrics.to_string(), "127.0.0.3:9100");
+  zone.clear();
+  for (const bool has_copy : {true, false}) {
+    if (!has_copy) fs::remove(file);
+    start("v1");
+    EXPECT_EQ(node->self().metrics.to_string(), "127.0.0.3:9100");
+  }
+}
+
+TEST_F(NamedFolder, DoesNotGoBackToTheOldAddressOfItsListenersNameAtTheNextVersion) {
+  zone.emplace("monitored", "127.0.0.2");
+  reload(replaced(first, "name = \"v1\"", "name = \"v1\"\nmetrics = \"monitored:9100\""));
+  commit();
+  fs::remove(file);
+  zone.find("monitored")->second = "127.0.0.3";
+  EXPECT_EQ(follow(false), Step::kRestart);
+  ++in_force.number;
+  in_force.file.hosts = replaced(in_force.file.hosts, "127.0.0.2", "127.0.0.3");
+  EXPECT_EQ(node->take(in_force), Step::kReload);
+  EXPECT_EQ(node->self().metrics.to_string(), "127.0.0.3:9100");
+}
+
+TEST_F(Folder, NeverStartsOnAKeyThatHasBeenReplaced) {
+  const fs::path bundle = scratch / "secrets/v1.bundle";
+  std::vector<std::string> replaced_bundles;
+  for (int turn = 0; turn < 2; ++turn) {
+    replaced_bundles.push_back(read_private_file(bundle));
+    replace_show_key(*node->show());
+    write_missing_bundles(*node->show());
+    start("v1");
+    ASSERT_EQ(node->identity(), read_show_key(scratch / "secrets").value().identity());
+  }
+  for (const std::string& old : replaced_bundles) {
+    write_private_file(bundle, old);
+    start("v1");
+    EXPECT_EQ(node->identity(), read_show_key(scratch / "secrets").value().identity());
+  }
+}
+
+TEST_F(Folder, TakesNoAddressFromTheCopyThatItHadInTheLastShow) {
+  const fs::path next = scratch.write(
+      "next.toml", replaced(replaced(first, "10.2.1.1:", "10.2.9.1:"), "10.2.1.2:", "10.2.9.2:"));
+  const ShowKey key = become_another_show(*node->show());
+  const Version founded{key.id, 1, begin_founding(next, scratch / "secrets", key, "anna", names)};
+  lose_key();
+  start("v1");
+  node->take(founded);
+  EXPECT_EQ(node->show()->nodes.at(id_of("london/r1")).paths.at(1).address.ip_string(), "10.2.9.1");
+}
+
 TEST_F(NewFolder, KeepsItsHomeUnderStoresIfNothingCanBeMadeBesideTheFile) {
   // Not even root can write there.
   const fs::path beside = scratch / "stores";
