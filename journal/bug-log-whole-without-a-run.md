@@ -12,4 +12,6 @@ Its note of volumes was renewed once an hour, and the next volume on the same ro
 **Left.** A desk that had no answer from that run, and did not ask in it, cannot tell, and calls the search whole. With the routers' disks put back, it holds the same bytes as if the run had never been.
 Desks do not ask each other.
 
+**A wrong guess.** The first test put back only the production's three routers, and passed without the fix. The spares had heard of the run, and said so. It takes every router's disk.
+
 **Test.** `OldDisks.OfAllThreeLeaveTheLogInDoubtThough*` plays the first case. The second has none of its own.

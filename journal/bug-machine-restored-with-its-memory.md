@@ -28,3 +28,4 @@ It needs the snapshot to be made while B was stalled alone, and C to come back a
 So `docs/containers.md` now mounts a folder of the host's memory there. Each container needs its own, since a router removes the notes of stores that it cannot see. Without that mount the order is still needed.
 
 **Tests.** `OldDisks.OfAMachineThatIsPutBackWithItsMemory*`, `OldDisks.AreFearedByARouterThatRanOn*`. `OldDisks.AreNotFearedByTwoRoutersThatProveTheirs*` restarted both routers at once, and now restarts them in turn.
+So did `two_routers_and_a_silent_desk` in `tests/known_bugs/cases/recovery.py`. That is the very run which lost takes, so it now expects the wait.

@@ -224,6 +224,12 @@ void write_token_copy(const NodeConfig& node, const std::string& mark, const Tok
     write_private_file(copy_file(node, "withdrawn"), text_of({{.withdrawn = table.withdrawn}}));
 }
 
+std::vector<fs::path> token_copy_files(const NodeConfig& node, const std::string& mark,
+                                       const TokenTable& table) {
+  if (table.withdrawn.empty()) return {copy_file(node, mark)};
+  return {copy_file(node, mark), copy_file(node, "withdrawn")};
+}
+
 bool is_withdrawn_everywhere(const Show& show, const std::set<std::string>& hashes) {
   return std::ranges::any_of(keepers_here(show), [&](const NodeConfig* node) {
     return fs::exists(spread_file(*node)) &&

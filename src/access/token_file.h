@@ -34,6 +34,9 @@ TokenTable read_token_copies(const Show& show);
 
 /// `mark` is one of the node's `root_marks`. The withdrawals go to a second file too.
 void write_token_copy(const NodeConfig& node, const std::string& mark, const TokenTable& table);
+/// The files that it writes.
+std::vector<std::filesystem::path> token_copy_files(const NodeConfig& node, const std::string& mark,
+                                                    const TokenTable& table);
 /// How a node tells the command line that these withdrawals have reached the routers of every production.
 void note_withdrawn_everywhere(const NodeConfig& node, const std::set<std::string>& hashes);
 bool is_withdrawn_everywhere(const Show& show, const std::set<std::string>& hashes);

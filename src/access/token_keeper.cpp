@@ -36,7 +36,7 @@ TokenKeeper::TokenKeeper(Node& node, TokenSync& sync)
     if (const std::string cause = saver_.trouble(); !cause.empty())
       status.alarm("tokens_unsaved", config_.name, cause);
   });
-  watch_copies();
+  if (saved_ && !saved_->grants.empty()) watch_copy(*saved_);
   save_if_changed();
   sync_.on_round = [this] { save_if_changed(); };
   reader_.every(kCheckPeriod, [this] {
@@ -77,17 +77,15 @@ void TokenKeeper::save_if_changed() {
 
 void TokenKeeper::save_table() {
   saver_.save("The tokens", [this] {
-    write_token_copy(config_, mark_, *sync_.table().get());
-    watch_copies();
+    const auto table = sync_.table().get();
+    write_token_copy(config_, mark_, *table);
+    watch_copy(*table);
   });
 }
 
-void TokenKeeper::watch_copies() {
-  std::error_code no_store;
-  for (const std::filesystem::path& file : std::filesystem::directory_iterator(config_.store, no_store)) {
-    if (file.filename().string().starts_with("tokens-") && file.extension() == ".json")
-      saver_.watch(file, [this] { save_table(); });
-  }
+void TokenKeeper::watch_copy(const TokenTable& table) {
+  for (const std::filesystem::path& file : token_copy_files(config_, mark_, table))
+    saver_.watch(file, [this] { save_table(); });
 }
 
 }  // namespace framelock

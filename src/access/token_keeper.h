@@ -18,7 +18,7 @@ class TokenKeeper {
   std::optional<KnownTokens> read_if_changed();
   void save_if_changed();
   void save_table();
-  void watch_copies();
+  void watch_copy(const TokenTable& table);
 
   Node& node_;
   TokenSync& sync_;

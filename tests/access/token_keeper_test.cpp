@@ -68,10 +68,12 @@ TEST(TokenKeeper, ACopyThatIsDeletedIsSavedAgain) {
   withdraw_token(*rig.show, "anna");
   Desk& desk = rig.machine("london/desk").start<Desk>(rig.show);
   const auto is_saved = [&] { return !read_token_copy(*rig.show, desk.self()).withdrawn.empty(); };
-  { const TokenKeeper first_run(desk, desk.tokens()); }
   const TokenKeeper keeper(desk, desk.tokens());
-  ASSERT_TRUE(is_saved());
-  std::filesystem::rename(desk.self().store, scratch / "moved");
+  // The first save writes two files, and could pass for a second.
+  for (const char* elsewhere : {"first", "second"}) {
+    ASSERT_TRUE(comes_true(is_saved));
+    std::filesystem::rename(desk.self().store, scratch / elsewhere);
+  }
   EXPECT_TRUE(comes_true(is_saved));
 }
 

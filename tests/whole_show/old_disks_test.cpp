@@ -291,28 +291,30 @@ TEST_F(OldDisks, OfAllThreeNeedOneOrder) {
 }
 
 TEST_F(OldDisks, OfAllThreeLeaveTheLogInDoubtThoughTheyKnowNothingOfTheRunThatTheyMissed) {
+  // The spares would have heard of that run.
+  const Names all{"a/r1", "a/r2", "a/r3", "a/r4", "b/r1", "b/r2", "b/r3"};
   const auto stop_all = [&] {
-    for (const std::string& router : kRouters) {
+    for (const std::string& router : all) {
       dynamic_cast<Router&>(*machine_of(studio, router).node()).close();
       machine_of(studio, router).pause();
     }
     studio.world.run_for(200ms);
-    stop(studio, kRouters);
+    stop(studio, all);
   };
   stop_all();
-  snapshot(kRouters);
-  start(studio, kRouters);
+  snapshot(all);
+  start(studio, all);
   studio.world.run_for(5s);
   ASSERT_EQ(studio.shown(press_in_b(Take{to(2)}).frame), "v1/cam2");
   stop_all();
-  put_back(kRouters);
-  start(studio, kRouters);
+  put_back(all);
+  start(studio, all);
   expect_wait("A desk has answered commands");
   apply(on(kRouters, kRouters), Insistence::kOrderCatalogue);
   order();
   const Answer take = press_in_b(Take{to(3)});
   ASSERT_EQ(studio.shown(take.frame), "v1/cam3");
-  studio.world.run_for(5s);
+  studio.world.run_for(70s);
   EXPECT_FALSE(studio.as_run(0, 1000));
   EXPECT_THAT(studio.as_run(take.frame, 1000), testing::Optional(testing::SizeIs(1)));
 }
