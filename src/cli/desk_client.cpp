@@ -39,7 +39,7 @@ std::string host_of(const NodeConfig& desk) {
   if (!api.host_name.empty() && http::may_be_for(api.certificate, api.host_name)) return api.host_name;
   // The certificate is for its `address`, so its own network's comes last.
   std::vector<Endpoint> ends = desk.paths;
-  std::ranges::rotate(ends, ends.begin() + 1);
+  std::rotate(ends.begin(), ends.begin() + 1, ends.end());
   for (const Endpoint& end : ends) {
     if (end.address.is_set() && !is_loopback(end.address) &&
         http::may_be_for(api.certificate, end.address.ip_string()))
