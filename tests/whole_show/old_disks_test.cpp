@@ -100,7 +100,7 @@ class OldDisks : public testing::Test {
   }
   /// Returns at once. The answer is set when it comes.
   std::shared_ptr<Answer> begin_press(const Press& press) {
-    const auto answer = std::make_shared<Answer>();
+    auto answer = std::make_shared<Answer>();
     studio.desk().post([=, this](MonoTime now) {
       studio.desk().submit(now, press, [=](const Answer& given) { *answer = given; });
     });
