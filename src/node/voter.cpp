@@ -8,6 +8,7 @@ namespace {
 
 /// A little more than the lease, since the router's clock may be the slower.
 constexpr Duration kGrantBinds = kAnswerLease + 100ms;
+constexpr Duration kDiskStuckAfter = 3s;
 
 }  // namespace
 
@@ -38,7 +39,7 @@ void Voter::on_file() {
 void Voter::poll(MonoTime now) {
   began_ = began_.value_or(now);
   for (const Id router : std::exchange(routers_to_call_, {})) node_.keep(now, router, Attention::kIdle);
-  save();
+  save(now);
 }
 
 bool Voter::on_request(MonoTime now, const Message& message) {
@@ -60,9 +61,11 @@ Vote Voter::vote(MonoTime now, Id router, Id production, const VoteRequest& requ
   const Motion& motion = request.motions.at(production);
   record_.show = node_.show().id;
   advance(production, node_.seatings().of(production).era, true);
-  // Such an era may have a higher number than the one in force, after a restore.
-  const bool is_void = node_.show().productions.contains(production) &&
-                       node_.seatings().has_ended(production, {.era = motion.era});
+  // An era that a restore has undone may have a higher number than the one in force. And a production that
+  // a later version lacks has been removed, or was added by a catalogue that an order has replaced.
+  const bool is_void = node_.show().productions.contains(production)
+                           ? node_.seatings().has_ended(production, {.era = motion.era})
+                           : node_.link(now, router).versions.in_use < node_.show().version;
   Vote vote;
   if (motion.era != 0 && !is_void) {
     vote.verdict = motion.kind == Motion::Kind::kBid ? promise(now, router, production, request)
@@ -71,6 +74,7 @@ Vote Voter::vote(MonoTime now, Id router, Id production, const VoteRequest& requ
   const Stance& stance = record_.stances[production];
   vote.bid_above = stance.bid_above(request);
   if (motion.wants_electorate) vote.electorate = stance.electorate;
+  vote.is_disk_stuck = *saves_ended_ < saves_begun_ && now > saving_since_ + kDiskStuckAfter;
   return vote;
 }
 
@@ -115,8 +119,9 @@ void Voter::advance(Id production, std::uint64_t era, bool is_on_record) {
   has_changed_ = true;
 }
 
-void Voter::save() {
+void Voter::save(MonoTime now) {
   if (!std::exchange(has_changed_, false)) return;
+  if (*saves_ended_ == saves_begun_) saving_since_ = now;
   records_.put(kVotesRecord, encode(record_),
                [ended = saves_ended_, number = ++saves_begun_] { *ended = number; });
 }
