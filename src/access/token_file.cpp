@@ -292,6 +292,15 @@ bool limit_local_token(const Show& show) {
   return true;
 }
 
+std::optional<fs::path> set_tokens_aside(const fs::path& secrets) {
+  const KnownTokens tokens = read_token_file(secrets);
+  if (tokens.in_force().empty()) return std::nullopt;
+  const fs::path aside = secrets / fmt::format("old-tokens-{}.json", std::time(nullptr));
+  write_secret_file(aside, text_to_edit(tokens));
+  write_secret_file(token_file(secrets), text_to_edit({{.withdrawn = tokens.shared.withdrawn}}));
+  return aside;
+}
+
 std::set<std::string> withdraw_token(const Show& show, const std::string& name) {
   std::set<std::string> hashes;
   edit_tokens(show, [&](KnownTokens& tokens) {

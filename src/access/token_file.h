@@ -51,6 +51,9 @@ std::vector<std::string> issue_tokens(const Show& show, const std::vector<Grant>
 std::string issue_local_token(const Show& show);
 /// Releases before 4.0.0 gave that token no end. Returns whether this has given it one.
 bool limit_local_token(const Show& show);
+/// Keeps the file under another name, which it returns, and leaves only its withdrawals. Empty if it has no
+/// token.
+std::optional<std::filesystem::path> set_tokens_aside(const std::filesystem::path& secrets);
 /// Returns the hashes that it withdrew: more than one if two desks each gave the operator a token at once.
 std::set<std::string> withdraw_token(const Show& show, const std::string& name);
 

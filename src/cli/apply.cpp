@@ -106,7 +106,11 @@ json post_file(const DeskClient& desk, const ShowFile& file) try {
   for (const MonoTime deadline = real_platform().now() + kSpreadPatience; real_platform().now() < deadline;) {
     std::this_thread::sleep_for(100ms);
     try {
-      if (begins_catalogue(file.approval)) return desk.post_bytes("/v1/versions", encode(file));
+      if (begins_catalogue(file.approval)) {
+        json answer = desk.post_bytes("/v1/versions", encode(file));
+        if (answer["result"] == "unknown") answer.erase("objections");  // They speak only for this try.
+        return answer;
+      }
       if (const Version version = fetch_version(desk); version.file == file)
         return {{"result", "applied"}, {"version", version.number}, {"productions", json::array()}};
     } catch (const std::exception&) {  // It has yet to come back.
@@ -190,11 +194,17 @@ void found(const ApplyOptions& options, const DeskClient& desk, const Show& show
   fmt::print("Founding \"{}\" as show {}, with {} nodes.\n", show.name, to_string(key.id), show.nodes.size());
   if (options.is_dry_run) return;
   desk.get("/v1/clock");  // The file is not noted until it can be sent, so that it can still be mended.
+  const bool is_first_try = !is_being_founded(show.secrets);
   const ShowFile first = begin_founding(options.file, show.secrets, key, this_user(desk));
   if (first.text != pack_show(options.file, &first).text)
     fmt::print("An earlier try is resumed, with the file of that time. Apply this one afterwards.\n");
   const json answer = post_file(desk, first);
   if (answer["result"] == "refused") abandon_founding(show.secrets);
+  // No router has been told to take the file, so the next try may be with a mended one.
+  if (is_first_try && answer["result"] == "unknown" && !answer.value("objections", json::array()).empty()) {
+    abandon_founding(show.secrets);
+    refuse(answer["objections"], "A founding needs all three of the catalogue's routers.\n");
+  }
   const std::uint64_t number = print_outcome(first, answer);
   finish_founding(show.secrets);
   note_version(show.secrets, {key.id, number, first});
@@ -229,8 +239,8 @@ void confirm_unchanged(const ApplyOptions& options, const DeskClient& desk, cons
 bool changes_only_own_settings(const Change& change, const NodeConfig& node,
                                const std::filesystem::path& file) {
   Show kept = *change.to;
-  lay_over(kept, {file, node.id, local_values(*change.from, file, node.id)});
-  return !why_restart(*change.from, node, kept);
+  lay_over(kept, {file, node.id, local_values(*change.running, file, node.id)});
+  return !why_restart(*change.running, node, kept);
 }
 
 /// The nodes for which the file gives other settings of a machine's own than the one in force.
@@ -238,7 +248,7 @@ std::vector<std::string> nodes_with_new_own_settings(const Change& change,
                                                      const std::filesystem::path& file) {
   std::vector<std::string> names;
   for (const Id id : change.from->node_order) {
-    LocalValues own = local_values(*change.from, file, id);
+    LocalValues own = local_values(*change.running, file, id);
     std::erase_if(own, [](const auto& setting) { return is_of_a_feed(setting.first); });
     if (change.to->nodes.contains(id) && !values_that_differ(*change.to, {file, id, own}).empty())
       names.push_back(change.to->name_of(id));
@@ -251,8 +261,9 @@ void describe_restarts(const Change& next, const std::filesystem::path& file, st
                        std::vector<std::string>& bars) {
   std::vector<std::string> restarts;
   for (const Id id : next.from->node_order) {
-    const NodeConfig& node = next.from->nodes.at(id);
-    const auto cause = next.to->nodes.contains(id) ? why_restart(*next.from, node, *next.to) : std::nullopt;
+    const NodeConfig& node = next.running->nodes.at(id);
+    const auto cause =
+        next.to->nodes.contains(id) ? why_restart(*next.running, node, *next.to) : std::nullopt;
     if (cause && !changes_only_own_settings(next, node, file)) restarts.push_back(node.name);
     // The other two routers of each production carry on, so a router's restart costs no frame.
     if (cause && node.role != Role::kRouter && bars.empty()) bars.push_back(*cause);

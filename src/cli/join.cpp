@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "access/token_file.h"
 #include "cli/commands.h"
 #include "cli/desk_client.h"
 #include "cli/fetch_version.h"
@@ -14,6 +15,7 @@
 #include "show/secrets.h"
 #include "show/setting.h"
 #include "show/show_file.h"
+#include "show/show_key.h"
 #include "wire/codec.h"
 
 namespace framelock {
@@ -28,6 +30,19 @@ struct JoinOptions {
   fs::path bundle;
   std::string show_file;
 };
+
+/// Whether all that the machine has run, or has a bundle for, is of other shows.
+bool comes_from_another_show(const fs::path& file, const Show& own, const NodeConfig& node, ShowId show) {
+  std::set<ShowId> shows;
+  for (const Home& home : Home::all_for(file)) shows.insert(home.show());
+  try {
+    if (const std::optional<ShowKey> key = read_show_key(own.secrets)) shows.insert(key->id);
+    if (shows.empty()) shows.insert(read_bundle(bundle_file(own, node)).show.id);
+  } catch (const InputError&) {  // What is missing or damaged names no show.
+  }
+  shows.erase(ShowId{});
+  return !shows.empty() && !shows.contains(show);
+}
 
 void join(const JoinOptions& options) {
   Hosts hosts;
@@ -50,6 +65,11 @@ void join(const JoinOptions& options) {
   if (!has_file) {
     write_secret_file(file, version.file.text);
     fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  }
+  // A router or desk passes the tokens of its file on to every other.
+  if (node->is_router_or_desk() && comes_from_another_show(file, *own, *node, version.show)) {
+    if (const auto aside = set_tokens_aside(own->secrets))
+      fmt::print("This machine had another show's tokens, which are now in {}.\n", aside->string());
   }
   write_secret_file(bundle_file(*own, *node), read_private_file(options.bundle));
   const Home home(file, version.show, node->id);

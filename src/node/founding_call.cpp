@@ -80,10 +80,20 @@ bool FoundingCall::are_enough(MonoTime now, std::ptrdiff_t routers) {
   return request_.file.follows() != 0 && routers >= 2 && now >= two_since_ + kWaitForThird;
 }
 
+/// It names the routers that were not ready only if none has been told to take the file.
+ApplyAnswer FoundingCall::no_answer() const {
+  ApplyAnswer answer;
+  for (const Id router : era_.routers) {
+    if (!request_.is_agreed && !ready_.contains(router))
+      answer.objections.push_back(node_.show().name_of(router) + " does not answer");
+  }
+  return answer;
+}
+
 std::optional<MonoTime> FoundingCall::poll(MonoTime now) {
   if (now >= objection_stands_at_ && have_run_it_.size() < 2) answer_ = objection_;
   if (answer_ || now >= std::max(began_, node_.versions().parts().last_asked(held_)) + Applier::kPatience) {
-    done_(answer_.value_or(ApplyAnswer{}));
+    done_(answer_ ? *answer_ : no_answer());
     return std::nullopt;
   }
   if (!request_.is_agreed && are_enough(now, std::ssize(ready_))) {

@@ -33,6 +33,7 @@ class FoundingCall {
 
   void call_strangers(MonoTime now);
   /// Whether it may go on with so many routers.
+  ApplyAnswer no_answer() const;
   bool are_enough(MonoTime now, std::ptrdiff_t routers);
 
   Node& node_;

@@ -90,9 +90,9 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   if (to->name.empty() && !from->name.empty()) throw InputError("the show's name must not be empty");
   check_new_names(in_force.file, next.file, *from, *to);
   check_delay_changes(*from, *to, options.now.value_or(ShowTime()));
-  // Each node follows a name that has moved in its own time, so that is no part of this change.
+  const ShowPtr running = with_hosts(in_force, file, next.file.hosts, from);
   if (!options.is_off_air) {
-    check_reload(*with_hosts(in_force, file, next.file.hosts, from), *to, nullptr, options.now);
+    check_reload(*running, *to, nullptr, options.now);
     if (!options.force) check_workers(*from, *to);  // An overload is better than a dead hub.
   }
   for (const auto& [id, node] : to->nodes) {
@@ -114,7 +114,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   next.file.edits = edits_after(in_force.file, next.file, edit);
   sign(next.file, key.id, key.key);
   auto undone = undone_edits(in_force.file, next.file, edit, seen_by(file, next, options));
-  return {std::move(next.file), from, to, std::move(undone)};
+  return {std::move(next.file), from, to, std::move(undone), running};
 }
 
 ShowFile prepare_order(const Version& in_force, const ShowKey& key, const std::string& by) {

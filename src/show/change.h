@@ -29,6 +29,9 @@ struct Change {
   ShowPtr to;
   /// The edits that it would undo, which were made since the version that it was edited from.
   std::vector<std::string> undone;
+  /// `from`, with the addresses that host names have in `to`. Each node follows a name that has moved in its
+  /// own time, so that is no part of the change.
+  ShowPtr running;
 };
 
 /// Throws an InputError if the file has a mistake, or may not follow `in_force`.

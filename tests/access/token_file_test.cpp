@@ -34,6 +34,16 @@ class TokenFiles : public testing::Test {
   const NodeConfig& desk = show->nodes.at(id_of("london/desk"));
 };
 
+TEST_F(TokenFiles, AFileThatIsSetAsideLeavesOnlyItsWithdrawals) {
+  issue_tokens(*show, {{"anna", {"world"}}, {"ben", {"world"}}});
+  const std::set<std::string> withdrawn = withdraw_token(*show, "ben");
+  const auto aside = set_tokens_aside(show->secrets);
+  EXPECT_THAT(by_name(), IsEmpty());
+  EXPECT_EQ(read_tokens(*show).shared.withdrawn, withdrawn);
+  EXPECT_EQ(parse_tokens(read_text_file(aside.value())).in_force().size(), 1);
+  EXPECT_EQ(set_tokens_aside(show->secrets), std::nullopt);
+}
+
 TEST_F(TokenFiles, TheFirstReleasesFileLoadsAndItsTokensStayLocalThroughEdits) {
   write_private_file(token_file(show->secrets),
                      read_text_file(SOURCE_DIR "/tests/access/fixtures/tokens-1.json"));

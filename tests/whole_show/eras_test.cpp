@@ -69,6 +69,11 @@ TEST_F(Founding, WaitsForAllThreeOfTheCataloguesRouters) {
   EXPECT_EQ(version_at(studio, "a/r1"), 0);
 }
 
+TEST_F(Founding, ThatNoRouterHasTakenSaysSoAndNamesTheSilentOne) {
+  stop(studio, {"a/r3"});
+  EXPECT_THAT(await(studio, begin("a/desk", first)).objections, testing::ElementsAre("a/r3 does not answer"));
+}
+
 TEST_F(Founding, NeedsTheKeyThatTheRoutersBundlesName) {
   first.show_key = SigningKey{}.public_key();
   sign(first, studio.cluster.engineer().first_version().show, SigningKey{});
