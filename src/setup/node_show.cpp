@@ -7,10 +7,12 @@
 #include "migration/notes.h"
 #include "setup/find_home.h"
 #include "setup/founding.h"
+#include "setup/newest_key.h"
 #include "setup/removal.h"
 #include "show/address_kind.h"
 #include "show/change.h"
 #include "show/edits.h"
+#include "show/reading_memo.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 #include "wire/codec.h"
@@ -51,6 +53,11 @@ bool has_its_new_binds(const NodeConfig& was, const NodeConfig& node) {
 
 NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Role role,
                    const std::optional<Version>& offered, const NameService& names)
+    : NodeShow(ReadingMemo(), file, name, role, offered, names) {}
+
+NodeShow::NodeShow(const ReadingMemo& /*for_this_call*/, const std::filesystem::path& file,
+                   std::string_view name, Role role, const std::optional<Version>& offered,
+                   const NameService& names)
     : names_(names),
       given_name_(name),
       home_(find_home(file, name, role, offered, names)),
@@ -80,6 +87,7 @@ NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Rol
                                  find_bundle(*show_, self()).string(), to_string(identity_.id), self().name,
                                  to_string(version_.show)));
   }
+  identity_ = keep_newest_key(records_, identity_);
   if (version_.number == 0) version_.file.show_key = identity_.key;
   if (version_.number == 0 && role == Role::kRouter && !is_founded(show_->secrets))
     upgrade_guard_.emplace(file, version_.file, home_.node());
@@ -163,6 +171,7 @@ NodeShow::Step NodeShow::use(ShowPtr next) {
 
 NodeShow::Step NodeShow::take(Version version) {
   if (version.number <= version_.number) return Step::kNone;
+  const ReadingMemo memo;
   const bool is_first = version_.number == 0;
   const bool has_new_file = !is_first && digest_of(version.file) != digest_of(version_.file);
   version_ = std::move(version);
@@ -188,9 +197,9 @@ void NodeShow::leave(const Dismissal& dismissal) {
 }
 
 void NodeShow::read_own_file(bool is_first_version) {
-  hosts_.hear_version(version_.file.hosts, is_first_version);
-  file_.set_hosts(hosts_.in_use());
   file_.read(version_.file);
+  hosts_.hear_version(write_host_table(file_.own_hosts()) + version_.file.hosts, is_first_version);
+  file_.set_hosts(hosts_.in_use());
 }
 
 NodeShow::Step NodeShow::follow_names(const NameService& names,
