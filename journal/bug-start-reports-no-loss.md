@@ -8,6 +8,6 @@
 
 **Fix.** For 30 s after a start, routers say when the schedule that they began from had stopped, as `schedule_resumed_from_seconds`. `start` reads that once the production is live.
 
-**Test.** `SalvoOfADeadProduction.ItsRoutersSayWhen*`, and `LiveApply.CarriesOnFromTheNewestVersion*` for a real loss.
+**Test.** `SalvoOfADeadProduction.ItsRoutersSayWhen*`, and `LiveRestore.CarriesOnFromTheNewestVersion` for a real loss.
 
 **Cost.** One metric.
