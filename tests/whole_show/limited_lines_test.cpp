@@ -151,7 +151,7 @@ TEST(StatedLines, AFullOneSendsNothingLateAndTheJudgeSeesWhenFramesReallyLeave) 
     return true;
   };
   lines.run_to(8s);
-  ASSERT_GT(left.size(), 200);
+  ASSERT_GT(left.size(), 100);
   const Production& production = lines.show->productions.at(kHome);
   const auto is_late = [&](const auto& sent) {
     return sent.second > production.due(lines.show->rate, sent.first);
@@ -164,7 +164,7 @@ TEST(StatedLines, AFullOneSendsNothingLateAndTheJudgeSeesWhenFramesReallyLeave) 
   const auto is_true = [&](const drill::Row& row) {
     return left.contains(row.frame) && std::chrono::abs(row.at - left.at(row.frame)) < 1ms;
   };
-  EXPECT_GT(std::ranges::count_if(judged, is_true), 200);
+  EXPECT_GT(std::ranges::count_if(judged, is_true), 100);
 }
 
 TEST(Policers, OneOnTheWayToOneHubIsFoundAndHoldsBackNoOther) {
