@@ -34,6 +34,7 @@ enum class Topic : std::uint8_t {
   kFacts,            ///< Any node to a router that keeps facts or to a desk, and back.
   kHistoryRequest,   ///< Desk to any node.
   kHistory,          ///< Any node to desk.
+  kLeaps,            ///< Any node to a timekeeper, and back.
   kSoundRequest,     ///< Desk to receiver.
   kSound,            ///< Receiver to desk.
   kPages,            ///< Desk to router, and back.
@@ -57,6 +58,8 @@ enum class Topic : std::uint8_t {
   kSeatings,         ///< The way back.
   kInquiry,          ///< Router to desk: asks how far its answers go.
   kTestimony,        ///< The way back.
+  kVoteRequest,      ///< Router to desk, venue or router: asks for the right to answer.
+  kVotes,            ///< The way back.
   kSeatCall,         ///< Router to a router that may be given a seat.
   kSeatAnswer,       ///< The way back.
   kPushOrders,       ///< Router to the others of its hub.
