@@ -53,3 +53,19 @@ None of these is traced, or has a test.
 - `Lines.APolicerBelowTheUsualRateGetsFewerBytes` holds on its own seed. 6 of 16 other seeds exceed its limit.
 - `tests/setup/upgrade_from.py` with 5.0.0 as the old program timed out at "each router refuses", on a busy machine. Four upgrades by hand kept everything.
 - The control of `removed_level_stops_before_its_frame` stopped 11 and 17 frames early in 2 of 6 runs on a busy machine.
+
+## Seen or read since 6.0.0, with no row or test
+
+| what | from |
+| --- | --- |
+| One power cut under long rundowns stayed dark for 5.1 s. Commit dd33e898 has a guess at its cause, and is in the history alone. | the mending of large shows |
+| `srt_camera_loses_sound_at_each_gap_in_its_picture --once` failed twice on a loaded machine. | the mending of the lease |
+| `token add` at a blank desk, or in a folder with a stale note, can give a token that is dead at once. | the mending of versions |
+| A gateway whose disk is full blocks a forced move that needs its promise. The refusal names it. | the test of the lease |
+| A replica that was cut off from its receivers cost one output 15 frames, once in three tries, amid stalls. | the record under load |
+| A desk's power cut left no incident. Tally lamps were wrong in nine checks on one core. | the record under load |
+| GStreamer got no sound from a hand-off of 10 channels, and nothing from a JPEG one. The pipeline may be at fault. | the test of hand-offs |
+| An orderly stop on a slow disk should lose a recorder's queue. It was only read. | the test of hand-offs |
+| `join` once refused a machine whose copy of the file was broken. A node that missed `--new-key` once stayed behind, with no alarm that names the key. | the test of the operator's tools |
+| A command-line take over TLS from about 120 ms away should always be too late. A certificate that is renewed with unchanged file times is never read. Both were only read. | the test of the operator's tools |
+| An older backup may bring back a still that was replaced. Lone cues of a stray are never told to a new twin. Both were only read. | the test of versions and senders |

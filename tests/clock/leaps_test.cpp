@@ -36,9 +36,8 @@ class LeapSeconds : public testing::Test {
   }
   void run_for(Duration span) {
     for (const ShowTime end = now + span; now < end;) {
-      for (std::size_t place = 0; place < machines.size(); ++place) {
+      for (Machine& machine : machines) {
         now += 250ms;
-        Machine& machine = machines[place];
         if (machine.host.announced && now >= machine.host.announced->at)
           machine.host = {machine.host.announced->figure};
         if (!machine.sync) continue;
