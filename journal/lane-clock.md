@@ -38,6 +38,16 @@ It has not been run under injected stalls since.
 
 Idle priority yields only within one scheduling group, and the kernel makes a group for each login. So a build in another shell competes with the tests unless its group is made nice too.
 
+## Two failures with it
+
+In the next whole run, on a quiet host, two live tests failed.
+
+**`LiveConsole.Engineer`** found a hub's incident with 1 output of 15, just after every node had restarted. As read, the desk gets reports in pages of 12 kB, and the test took the first answer that had the incident at all.
+It now waits for all 15, for as long as it waited for the incident, and then checks what it did before. It cannot wait for `complete`, which [may come too soon](open-bugs.md).
+
+**`LiveDrill.BadRouters`** skipped one frame on all three outputs, 0.32 s in and before any fault. The receiver ran nothing for 23 ms, and one router's frame was 9 ms late just then. Neither the lane's clock nor the drill's watch saw a stall.
+Both take a thread that has woken and not yet run for load. So this was either a stall that began in that instant, or long work in the kernel. **It is not mended.** The record cannot tell the two apart.
+
 ## What it does not cover
 
 Slow disks, sanitizer builds, and bugs that need a stall to show. Hunt those with `--machine-time`.

@@ -331,7 +331,8 @@ describe("the engineer's page", () => {
     fs.writeFileSync(path.join(stores, files[1]), "damaged".repeat(1000));
     await show.up();
 
-    const hub = await incident(since, ({ kind }) => kind === "hub");
+    // The desk that has just started gets the reports a page at a time.
+    const hub = await incident(since, ({ kind, outputs }) => kind === "hub" && outputs.length >= 15);
     assert.deepEqual([hub.severity, hub.outputs.length], ["on_air", 15]);
     assert.ok(
       hub.outputs.every(
