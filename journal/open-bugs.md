@@ -69,4 +69,4 @@ None of these is traced, or has a test.
 | `join` once refused a machine whose copy of the file was broken. A node that missed `--new-key` once stayed behind, with no alarm that names the key. | the test of the operator's tools |
 | A command-line take over TLS from about 120 ms away should always be too late. A certificate that is renewed with unchanged file times is never read. Both were only read. | the test of the operator's tools |
 | An older backup may bring back a still that was replaced. Lone cues of a stray are never told to a new twin. Both were only read. | the test of versions and senders |
-| Incidents may be called `complete` too soon after a restart, when two keepers with empty disks have read only each other. It was only read, in `FactSync::take`. | the tracing of `LiveConsole.Engineer` |
+| Incidents may be called `complete` too soon after a restart, when two keepers with empty disks have read only each other. A keeper also sends its first page before it has loaded its disk. Both were only read, in `FactSync::take` and `Historian::follow`. `LiveConsole.Engineer` now waits through this, and should assert that a complete answer is whole once it is mended. | the tracing of `LiveConsole.Engineer` |
