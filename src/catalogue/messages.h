@@ -14,6 +14,8 @@ struct VersionRequest {};
 struct PartRequest {
   PartName part;
   std::uint64_t offset = 0;
+
+  bool operator==(const PartRequest&) const = default;
 };
 
 /// Topic::kPart.
@@ -33,7 +35,8 @@ struct ApplyRequest {
 /// Topic::kApplyAnswer.
 struct ApplyReply {
   FileKey file{};
-  ApplyAnswer answer;  ///< Without frames.
+  ApplyAnswer answer;       ///< Without frames.
+  bool is_pending = false;  ///< There is no answer yet, since productions are still being asked.
 };
 
 inline constexpr std::string_view kNotSigned = "the file is not signed with this show's key";
@@ -93,6 +96,8 @@ struct Adopted {
 /// Topic::kAdoption.
 struct AdoptionReply {
   std::map<Id, Adopted> productions;
+  /// Those that wait for a newer version to reach a node, while it is on its way there.
+  std::set<Id> held_up;
 };
 
 }  // namespace framelock

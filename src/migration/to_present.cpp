@@ -24,8 +24,6 @@ OutputState present(const format4::OutputState& old) {
                                .warm_from = preview.warm_from,
                                .until = preview.until});
   }
-  for (const auto& [from, last] : old.last_takes)
-    output.last_commands[from] = {.sequence = last.sequence, .frame = last.frame};
   return output;
 }
 
@@ -49,7 +47,11 @@ ScheduleState present(const format4::ScheduleState& old) {
                       .rate = old.rate,
                       .leases = {.holders = old.leases.holders, .unlisted_at = old.leases.unlisted_at},
                       .turns = old.turns};
-  for (const auto& [id, output] : old.outputs) state.outputs[id] = present(output);
+  for (const auto& [id, output] : old.outputs) {
+    state.outputs[id] = present(output);
+    for (const auto& [from, last] : output.last_takes)
+      state.last_commands.put(from, id, {.sequence = last.sequence, .frame = last.frame});
+  }
   for (const auto& [key, answer] : old.answers) {
     state.answers[{.id = present(key.id), .fingerprint = key.fingerprint, .dated = key.dated}] =
         present(answer);

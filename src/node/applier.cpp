@@ -11,7 +11,7 @@ Applier::Applier(Node& node, MonoTime now, FileListing file, Parts parts, Done d
       held_(std::move(parts)),
       request_{std::move(file)},
       done_(std::move(done)),
-      began_(now),
+      progressed_(now),
       ask_at_(now) {
   node.versions().parts().shelf().put(held_);
   if (!is_within_limits(request_.file))
@@ -22,6 +22,10 @@ void Applier::hear(MonoTime now, Id router, const ApplyReply& reply) {
   if (answer_ || reply.file != key_of(request_.file) ||
       std::ranges::count(node_.show().catalogue, router) == 0)
     return;
+  if (reply.is_pending) {
+    progressed_ = now;
+    return;
+  }
   // A refusal that has made no version is one router's own, and the other two may still vouch for the file.
   if (reply.answer.result == ApplyResult::kRefused && reply.answer.version == request_.follows()) {
     refusers_.insert(router);
@@ -36,8 +40,8 @@ void Applier::settle(MonoTime now, const ApplyAnswer& answer) {
   if (answer.result == ApplyResult::kApplied && !is_off_air_) adoptions_.emplace(node_, now, answer.version);
 }
 
-void Applier::hear(MonoTime /*now*/, Id router, const AdoptionReply& reply) {
-  if (adoptions_) adoptions_->hear(router, reply);
+void Applier::hear(MonoTime now, Id router, const AdoptionReply& reply) {
+  if (adoptions_) adoptions_->hear(now, router, reply);
 }
 
 std::optional<MonoTime> Applier::poll(MonoTime now) {
@@ -52,7 +56,8 @@ std::optional<MonoTime> Applier::poll(MonoTime now) {
 }
 
 std::optional<MonoTime> Applier::ask_catalogue(MonoTime now) {
-  if (now >= std::max(began_, node_.versions().parts().last_asked(held_)) + kPatience) return std::nullopt;
+  if (now >= std::max(progressed_, node_.versions().parts().last_asked(held_)) + kPatience)
+    return std::nullopt;
   if (now < ask_at_) return ask_at_;
   for (const Id router : node_.show().catalogue) node_.call(now, router, Topic::kApply, request_);
   return ask_at_ = now + 100ms;

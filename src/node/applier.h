@@ -10,8 +10,8 @@ class Applier {
  public:
   using Done = std::function<void(const ApplyAnswer&)>;
 
-  /// From the last request for a part of the file, until the answer is that nobody knows. It outlasts the
-  /// asking of productions.
+  /// From the last request for a part of the file, or word that productions are being asked, until the answer
+  /// is that nobody knows.
   static constexpr Duration kPatience = 15s;
 
   Applier(Node& node, MonoTime now, FileListing file, Parts parts, Done done);
@@ -31,7 +31,7 @@ class Applier {
   Parts held_;
   ApplyRequest request_;
   Done done_;
-  MonoTime began_;
+  MonoTime progressed_;
   MonoTime ask_at_;
   std::set<Id> refusers_;  ///< Routers that will not vouch for the file.
   std::optional<ApplyAnswer> answer_;

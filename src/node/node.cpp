@@ -118,7 +118,8 @@ struct Node::Parts final : Mesh::Owner {
 
   void tell_versions(MonoTime now) {
     mesh.tell_versions(now, {versions.published_number(), setup.show->version,
-                             static_cast<std::uint32_t>(setup.show->digest), seatings.digest()});
+                             static_cast<std::uint32_t>(setup.show->digest), seatings.digest(),
+                             versions.is_taking_newer(now)});
   }
 
   void hear_of_newer_version(const NodeConfig& peer) override {

@@ -7,6 +7,8 @@ namespace {
 
 /// After a round trip.
 constexpr Duration kAskAgainAfter = 300ms;
+/// Putting a version together shows no progress. The largest takes well under this.
+constexpr Duration kLongestReading = 15s;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ void Versions::take(MonoTime now, const VersionListing& listing) {
   newest_ = listing;
   held_before_ = std::exchange(held_, parts);
   if (!save_ || save_->is_done()) unsaved_since_ = now;
+  taken_at_ = now;
   unpublished_ = std::make_shared<Latest<VersionPtr>>();
   refusal_ = std::make_shared<Latest<std::string>>();
   const auto make = [listing, parts, made = unpublished_, refusal = refusal_,
@@ -66,6 +69,11 @@ void Versions::offer(MonoTime now, const VersionListing& listing, Parts parts) {
   if (!is_credible(listing)) return;
   parts_.shelf().put(parts);
   take(now, listing);
+}
+
+bool Versions::is_taking_newer(MonoTime now) const {
+  return (copying_ && !copying_->fetch->has_stalled(now) && copying_->fetch->progressed > copying_->began) ||
+         (unpublished_ && now < taken_at_ + kLongestReading && refusal_->get()->empty());
 }
 
 bool Versions::on_message(MonoTime now, const Message& message) {
@@ -94,7 +102,7 @@ bool Versions::hear_listing(MonoTime now, Id router, VersionListing listing) {
     return true;
   if (!is_credible(listing)) return false;
   auto fetch = parts_.fetch(now, router, listing.parts());  // Before the last lets go of what it has got.
-  copying_ = {std::move(listing), std::move(fetch)};
+  copying_ = {std::move(listing), std::move(fetch), now};
   return true;
 }
 

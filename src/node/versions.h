@@ -53,6 +53,8 @@ class Versions {
   void take(MonoTime now, const VersionListing& listing);
   /// Likewise for one that has come by another way than a link, if a catalogue can have made it.
   void offer(MonoTime now, const VersionListing& listing, Parts parts);
+  /// Whether it is fetching one and getting on, or is putting it together. Others wait for that.
+  bool is_taking_newer(MonoTime now) const;
   PartExchange& parts() { return parts_; }
 
   /// That router's or desk's probes tell of a newer version.
@@ -67,6 +69,7 @@ class Versions {
   struct Copying {
     VersionListing listing;
     std::shared_ptr<const PartFetch> fetch;
+    MonoTime began;
   };
 
   bool is_credible(const VersionListing& listing) const;
@@ -85,6 +88,7 @@ class Versions {
   std::shared_ptr<Latest<VersionPtr>> unpublished_;  ///< It is filled once the version has been put together.
   std::shared_ptr<Latest<std::string>> refusal_;     ///< It is filled instead, if the version cannot be read.
   std::optional<SavingRecord> save_;
+  MonoTime taken_at_;
   MonoTime unsaved_since_;
   Latest<VersionPtr> published_;
   std::uint64_t published_number_ = 0;

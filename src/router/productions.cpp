@@ -171,7 +171,7 @@ std::optional<bool> Productions::on_catalogue_message(MonoTime now, const Messag
                                    [&](const AdoptionRequest& /*request*/) { tell_adoptions(now, from); });
     case Topic::kAdoption:
       return take<AdoptionReply>(message, [&](const AdoptionReply& reply) {
-        if (keeper_) keeper_->on_adoptions(from, reply);
+        if (keeper_) keeper_->on_adoptions(now, from, reply);
       });
     case Topic::kEraRequest:
       return take<EraRequest>(message, [&](const EraRequest& request) {
@@ -191,6 +191,7 @@ void Productions::tell_adoptions(MonoTime now, Id to) {
   AdoptionReply reply;
   for (const auto& [id, member] : members_) {
     if (auto adopted = member->adopted()) reply.productions[id] = *std::move(adopted);
+    if (member->is_held_up_by_version(now)) reply.held_up.insert(id);
   }
   node_.call(now, to, Topic::kAdoption, reply);
 }

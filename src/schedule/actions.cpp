@@ -39,8 +39,7 @@ struct Step {
     const Reason reason = std::visit(*this, command.action);
     if (reason == Reason::kNone) bring_followers_along();
     if (reason != Reason::kNone || command.replaces) return reason;
-    for (const Id id : in_order)
-      note_as_last(state.outputs.at(id), was_kept_beside(id) ? kSideRecord : kMainRecord);
+    for (const Id id : in_order) note_as_last(id, was_kept_beside(id) ? kSideRecord : kMainRecord);
     return reason;
   }
 
@@ -78,17 +77,16 @@ struct Step {
   }
 
   bool is_overtaken_on(Id id) const {
-    const OutputState* output = lookup(state.outputs, id);
-    if (output == nullptr) return false;
-    return is_overtaken_in(*output, kMainRecord) ||
-           (std::holds_alternative<Preview>(command.action) && is_overtaken_in(*output, kSideRecord));
+    return is_overtaken_in(id, kMainRecord) ||
+           (std::holds_alternative<Preview>(command.action) && is_overtaken_in(id, kSideRecord));
   }
 
   /// Numbers are compared under one sender's name, and dates among all of one client's commands.
-  bool is_overtaken_in(const OutputState& output, std::uint64_t record) const {
-    const LastCommand* of_sender = lookup(output.last_commands, hash_of_sender(command.id.sender) ^ record);
+  bool is_overtaken_in(Id output, std::uint64_t record) const {
+    const LastCommand* of_sender =
+        state.last_commands.find(hash_of_sender(command.id.sender) ^ record, output);
     if (of_sender != nullptr && is_older_than(of_sender->sequence, of_sender->tick)) return true;
-    const LastCommand* last = lookup(output.last_commands, client ^ record);
+    const LastCommand* last = state.last_commands.find(client ^ record, output);
     return last != nullptr &&
            (is_pressed_before(last->pressed) ||
             (!command.order.is_numbered_by_client && is_pressed_before(last->numbered_pressed)));
@@ -102,16 +100,23 @@ struct Step {
     return booking.client == client && is_pressed_before(booking.pressed);
   }
 
-  void note_as_last(OutputState& output, std::uint64_t record) const {
-    LastCommand& of_sender = output.last_commands[hash_of_sender(command.id.sender) ^ record];
+  void note_as_last(Id output, std::uint64_t record) const {
+    LastCommands& records = state.last_commands;
+    const std::uint64_t sender = hash_of_sender(command.id.sender);
+    LastCommand of_sender = records.get(sender ^ record, output);
     of_sender.sequence = command.id.sequence;
-    LastCommand& last = output.last_commands[client ^ record];
-    of_sender.tick = last.tick = tick;
+    of_sender.tick = tick;
+    records.put(sender ^ record, output, of_sender);
+
+    const bool is_take = std::holds_alternative<Take>(command.action);
+    LastCommand last = records.get(client ^ record, output);
+    last.tick = tick;
     ShowTime& pressed = command.order.is_numbered_by_client ? last.numbered_pressed : last.pressed;
     pressed = std::max(pressed, command.order.pressed.value_or(pressed));
-    if (!std::holds_alternative<Take>(command.action)) return;
-    last.frame = frame;
-    if (command.order.connection != 0) output.last_commands[command.order.connection] = {.frame = frame};
+    if (is_take) last.frame = frame;
+    records.put(client ^ record, output, last);
+    if (is_take && command.order.connection != 0)
+      records.put(command.order.connection, output, {.frame = frame});
   }
 
   void bring_followers_along() const {
@@ -413,7 +418,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
     outputs.push_back(&output->cuts);
     from = std::max(from, output->swept);
     for (const std::uint64_t from_where : {client, take.order.connection}) {
-      const LastCommand* earlier = lookup(output->last_commands, from_where);
+      const LastCommand* earlier = state.last_commands.find(from_where, change.first);
       if (earlier != nullptr && !take.is_booking()) from = std::max(from, earlier->frame + 1);
     }
   }

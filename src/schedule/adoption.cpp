@@ -175,7 +175,8 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
     const Cuts& cuts = output.second.cuts;
     for (auto cut = cuts.lower_bound(open); cut != cuts.end(); ++cut) note_loss(*cut, broken);
   }
-  std::erase_if(state.outputs, ends);
+  if (std::erase_if(state.outputs, ends) > 0)
+    state.last_commands.forget_outputs([&](Id output) { return !state.outputs.contains(output); });
   std::vector<Sweep> sweeps;
   for (const auto& [id, shape] : adopt.outputs) {
     if (shape.initial.empty()) continue;

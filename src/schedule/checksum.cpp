@@ -80,11 +80,11 @@ void fold_members(std::uint64_t& hash, const Whole& whole, const Members&... rea
 
 std::uint32_t checksum_of(const ScheduleState& state) {
   std::uint64_t hash = 0;
-  fold_members(hash, state, state.outputs, state.answers, state.turns, state.log);
+  fold_members(hash, state, state.outputs, state.answers, state.turns, state.log, state.last_commands);
   fold_members(hash, state.log, state.log.recent);
   for (const auto& [id, output] : state.outputs) {
     fold(hash, id);
-    fold_members(hash, output, output.cuts, output.last_commands);
+    fold_members(hash, output, output.cuts);
     fold_range(hash, cut_in_force(output.cuts, state.changed), output.cuts.end());
   }
   return static_cast<std::uint32_t>(hash);
@@ -104,8 +104,11 @@ void sweep_past(ScheduleState& state, FrameNumber tick) {
   sweep(state.turns, past.next_turn, read_entry);
   sweep(state.outputs, past.next_output, [&](const auto& entry) {
     const OutputState& output = entry.second;
-    return fold_range(past.hash, output.cuts.begin(), cut_in_force(output.cuts, tick)) +
-           fold_range(past.hash, output.last_commands.begin(), output.last_commands.end());
+    return fold_range(past.hash, output.cuts.begin(), cut_in_force(output.cuts, tick));
+  });
+  sweep(state.last_commands.by_origin, past.next_origin, [&](const auto& entry) {
+    fold(past.hash, entry);
+    return entry.second.size();
   });
   const std::vector<NumberedRow>& rows = state.log.recent;
   for (std::size_t left = std::min(rows.size(), kSweptInATick); left > 0; --left)

@@ -21,12 +21,12 @@ void wind_back(Ledger& ledger, FrameNumber tick) {
       preview.warm_from = tick;
       preview.id.sequence = 0;  // A desk numbers commands by the time, so all to come would seem older.
     }
-    output.last_commands.clear();
     output.warm_from = std::min(output.warm_from, tick);
     output.first_frame = std::min(output.first_frame, tick);
   }
   state.answers.clear();
   state.turns.clear();
+  state.last_commands = {};
   state.remembers = tick;
   ledger.age_at_first = ledger.point().age;
   ledger.first = ledger.next = tick;

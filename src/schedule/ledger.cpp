@@ -8,6 +8,13 @@ namespace {
 
 constexpr std::size_t kMostAncestors = 8;
 
+void gather_old_last_commands(ScheduleState& state) {
+  for (auto& [id, output] : state.outputs) {
+    for (const auto& [origin, last] : std::exchange(output.old_last_commands, {}))
+      state.last_commands.put(origin, id, last);
+  }
+}
+
 }  // namespace
 
 std::optional<Ledger> Ledger::read(Bytes bytes) {
@@ -23,6 +30,7 @@ std::optional<Ledger> Ledger::restore(const Stored& stored) {
   if (stored.snapshot.empty() && stored.ticks.empty()) return Ledger{};
   auto ledger = read(stored.snapshot);
   if (!ledger) return std::nullopt;
+  gather_old_last_commands(ledger->state);
   for (const Buffer& bytes : stored.ticks) {
     const auto committed = decode<CommittedTick>(bytes);
     if (!committed || committed->tick < ledger->next || committed->tick >= kLastTick ||

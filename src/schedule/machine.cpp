@@ -44,12 +44,11 @@ void tidy(ScheduleState& state, FrameNumber tick) {
   for (auto& [id, output] : state.outputs) {
     output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, tick - state.rate.frames_in(kHistory)));
     std::erase_if(output.previews, [&](const Previewed& preview) { return preview.until <= tick; });
-    // Any command that these could overtake was pressed so long ago that it is unknown.
-    std::erase_if(output.last_commands, [&](const auto& last) {
-      return std::max(last.second.frame, last.second.tick) + state.rate.frames_in(kMaxPressAhead) <
-             oldest_press;
-    });
   }
+  // Any command that these could overtake was pressed so long ago that it is unknown.
+  const FrameNumber oldest_decided = oldest_press - state.rate.frames_in(kMaxPressAhead);
+  state.last_commands.forget(
+      [&](const LastCommand& last) { return std::max(last.frame, last.tick) < oldest_decided; });
 }
 
 bool is_sound(const OutputState& output) {
@@ -65,7 +64,7 @@ bool is_sound(const OutputState& output) {
   };
   return std::ranges::all_of(output.cuts, fits) &&
          std::ranges::all_of(output.previews, is_level, &Previewed::level) &&
-         std::ranges::all_of(output.last_commands, [](const auto& last) {
+         std::ranges::all_of(output.old_last_commands, [](const auto& last) {
            return is_frame(last.second.frame) && is_frame(last.second.tick);
          });
 }
@@ -180,7 +179,7 @@ bool is_in_use(const ScheduleState& state, const CommandId& id, FrameNumber pres
 bool is_well_formed(const ScheduleState& state) {
   return state.lead >= 0ns && state.lead <= kMaxLead && is_supported(state.rate) &&
          is_frame(state.leases.unlisted_at.value_or(0)) && is_well_formed(state.seats) &&
-         is_well_formed(state.log) &&
+         is_well_formed(state.log) && state.last_commands.is_well_formed() &&
          std::ranges::all_of(state.outputs, [](const auto& output) { return is_sound(output.second); }) &&
          std::ranges::all_of(state.answers,
                              [](const auto& answer) { return is_frame(answer.second.pressed); });

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "schedule/command.h"
+#include "schedule/last_commands.h"
 #include "schedule/log_numbers.h"
 
 namespace framelock {
@@ -102,21 +103,13 @@ struct Previewed {
   bool is_beside = false;        ///< It does not stand, but its sender says that it is still lined up.
 };
 
-/// What a sender, a client or a connection last did on an output, bookings apart.
-struct LastCommand {
-  std::uint64_t sequence = 0;
-  FrameNumber frame = 0;  ///< Of its last live take, or zero.
-  FrameNumber tick = 0;
-  ShowTime pressed;           ///< The latest Order::pressed of those that a desk numbered.
-  ShowTime numbered_pressed;  ///< And of those that the client did.
-};
-
 struct OutputState {
   Cuts cuts;                        ///< Never empty. The first is in force from before the history begins.
   std::vector<Previewed> previews;  ///< Oldest first. On each level, at most one has not been displaced.
   std::string locked_by;            ///< An operator's name, or empty.
-  /// By `hash_of_sender`, `client_of` and Order::connection.
-  std::map<std::uint64_t, LastCommand> last_commands;
+  /// Where releases up to 6.0.0 stored its part of ScheduleState::last_commands. `Ledger::restore` empties
+  /// it.
+  std::map<std::uint64_t, LastCommand> old_last_commands;
   FrameNumber warm_from = 0;  ///< When its initial cameras began to arrive.
   FrameNumber first_frame =
       0;  ///< Earlier ones may have been leased for an output of this name that has gone.
@@ -160,6 +153,7 @@ struct PastHash {
   std::uint64_t next_turn = 0;
   Id next_output{};
   std::uint64_t next_row = 0;
+  std::uint64_t next_origin = 0;
 };
 
 /// A production's whole schedule. The default value is that of a production that has never run.
@@ -178,6 +172,7 @@ struct ScheduleState {
   Adoption adoption;
   catalogue::State catalogue;
   LogNumbers log;
+  LastCommands last_commands;
 };
 
 /// Whether a state that was read from a disk or a peer is one that the machine can go on from.

@@ -25,7 +25,6 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
         moved.meant_for = was.capture(old_frame);
     }
     for (Previewed& preview : output.previews) renumber(preview.warm_from, preview.until);
-    for (auto& [sender, last] : output.last_commands) renumber(last.frame, last.tick);
     renumber(output.warm_from, output.first_frame);
   }
   for (const auto& [take, cuts] : takes) {
@@ -42,6 +41,9 @@ std::map<Id, Cuts> retime(Ledger& ledger, Rate rate, FrameNumber past) {
     for (const auto& [id, cut] : cuts) state.outputs.at(id).cuts[frame] = cut;
   }
   for (auto& [key, answer] : state.answers) renumber(answer.pressed, answer.tick, answer.frame);
+  for (auto& [origin, records] : state.last_commands.by_origin) {
+    for (LastCommands::Shared& record : records) renumber(record.last.frame, record.last.tick);
+  }
   for (auto& [turn, pressed] : state.turns) renumber(pressed);
   if (state.leases.unlisted_at) renumber(*state.leases.unlisted_at);
   renumber(ledger.first, ledger.next, state.changed, state.remembers);

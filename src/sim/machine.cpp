@@ -217,7 +217,9 @@ void Machine::Thread::step_on_core(Actor& actor) {
     std::tie(stage, stage_began) = std::pair(Stage::kPolling, now);
     is_drained = waiting.empty();
   }
+  const std::uint64_t coded_before = codec::bytes_coded_by_thread();
   stage == Stage::kReading ? read(actor) : poll_on_core(actor);
+  spend(machine.coded_byte_cost * static_cast<Duration::rep>(codec::bytes_coded_by_thread() - coded_before));
   machine.world_.set_timer(*this, machine.clock_.when(busy_until));
 }
 

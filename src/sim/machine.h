@@ -76,6 +76,9 @@ class Machine final : public Host {
   /// What a fault adds to each packet that a worker sends or reads. This always takes its time, and
   /// as in a live drill it is a wait, which is no processor time.
   Duration packet_cost{};
+  /// What each byte takes that a thread on a `processor` encodes or decodes. The usual costs allow only for
+  /// short messages.
+  Duration coded_byte_cost{};
 
   Port& port(int thread) override { return threads_.at(thread); }
   ShowTime wall(MonoTime now) override { return clock_.wall(now); }

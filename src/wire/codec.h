@@ -192,6 +192,12 @@ inline Writer& writer_of_thread() {
   return writer;
 }
 
+/// How many bytes this thread has encoded or decoded. The simulator charges time for them.
+inline std::uint64_t& bytes_coded_by_thread() {
+  thread_local std::uint64_t bytes = 0;
+  return bytes;
+}
+
 /// Throws a protozero::exception at the first bad byte.
 class Reader {
  public:
@@ -287,7 +293,9 @@ class Reader {
 /// Allocates nothing. The bytes last until this thread next encodes.
 template <class T>
 Bytes encode_briefly(const T& value) {
-  return codec::writer_of_thread().write(value);
+  const Bytes bytes = codec::writer_of_thread().write(value);
+  codec::bytes_coded_by_thread() += bytes.size();
+  return bytes;
 }
 
 template <class T>
@@ -300,6 +308,7 @@ Buffer encode(const T& value) {
 /// whether it is whole, since a message that is cut short between two fields is still a message.
 template <class T>
 std::optional<T> decode(Bytes bytes) try {
+  codec::bytes_coded_by_thread() += bytes.size();
   T value = codec::zero<T>();
   codec::Reader().read_message({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, value);
   return value;

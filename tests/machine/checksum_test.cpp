@@ -57,7 +57,7 @@ const std::array<Damage, 4> kOfThePast{
     [](ScheduleState& state) { middle_of(state.answers).frame ^= 1; },
     [](ScheduleState& state) { middle_of(state.turns) ^= 1; },
     [](ScheduleState& state) { middle_of(state.outputs.at(kOut3).cuts).cameras = {camera(9)}; },
-    [](ScheduleState& state) { middle_of(state.outputs.at(kOut2).last_commands).tick ^= 1; }};
+    [](ScheduleState& state) { middle_of(state.last_commands.by_origin).back().last.tick ^= 1; }};
 
 TEST(Checksum, FindsDamageToWhatCanStillAirAtOnceHoweverBusy) {
   const Machine busy = after_ticks(740, 8);

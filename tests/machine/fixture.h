@@ -26,6 +26,13 @@ inline Take exact(Id output, int number, FrameNumber frame) {
 }
 inline Preview preview(Id output, int number) { return {take(output, number).changes}; }
 
+inline int count_last_commands(const ScheduleState& state, Id output) {
+  int count = 0;
+  for (const auto& [origin, records] : state.last_commands.by_origin)
+    count += state.last_commands.find(origin, output) != nullptr ? 1 : 0;
+  return count;
+}
+
 struct Machine {
   ScheduleState state;
   FrameNumber tick = kStart;

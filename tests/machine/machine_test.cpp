@@ -155,7 +155,7 @@ TEST_F(MachineTest, SenderKeepsItsOrderThroughAColdStartForAsLongAsItsAnswersLas
   EXPECT_EQ(apply(lost).reason, Reason::kOvertaken);
   tick += state.rate.frames_in(kRecordLife);
   press("ben", take(kOut2, 1));
-  EXPECT_TRUE(state.outputs.at(kOut1).last_commands.empty());
+  EXPECT_EQ(count_last_commands(state, kOut1), 0);
 }
 
 TEST_F(MachineTest, TakeThatAiredUnsavedIsUnknownAfterAColdStartWhateverTheClocks) {
@@ -194,7 +194,7 @@ TEST_F(MachineTest, LimitsRefuseAndMemoryStaysBounded) {
   press("ben", Lock{kOut1});
   EXPECT_EQ(state.answers.size(), 1);
   EXPECT_EQ(state.outputs.at(kOut1).cuts.size(), 1);
-  EXPECT_TRUE(state.outputs.at(kOut2).last_commands.empty());
+  EXPECT_EQ(count_last_commands(state, kOut2), 0);
 }
 
 TEST_F(MachineTest, KnownBugAnyNumberOfCommandsMayHaveOneDate) {

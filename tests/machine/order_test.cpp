@@ -149,10 +149,11 @@ TEST(State, AtEveryLimitFitsAMessage) {
   // their limit.
   const std::size_t cuts = kMaxCuts * ((kRecordLife + 2 * kMaxPressAhead) / kHistory + 2);
   for (std::size_t each = 0; each < cuts; ++each) {
-    output.last_commands[kLongest - 3 * each] = {.sequence = kLongest, .tick = kForever};
-    output.last_commands[kLongest - 3 * each - 1] = {
-        .frame = kForever, .tick = kForever, .pressed = ShowTime::max()};
-    output.last_commands[kLongest - 3 * each - 2] = {.frame = kForever};
+    const Id named = state.outputs.begin()->first;
+    state.last_commands.put(kLongest - 3 * each, named, {.sequence = kLongest, .tick = kForever});
+    state.last_commands.put(kLongest - 3 * each - 1, named,
+                            {.frame = kForever, .tick = kForever, .pressed = ShowTime::max()});
+    state.last_commands.put(kLongest - 3 * each - 2, named, {.frame = kForever});
   }
   for (std::size_t each = 0; each < kMaxAnswers; ++each) {
     state.answers[{{id.sender, kLongest - each}, 0xffff'ffff, kForever}] = {

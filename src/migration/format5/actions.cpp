@@ -41,7 +41,7 @@ FrameNumber first_free_frame(const ScheduleState& state, const Command& take, Fr
     outputs.push_back(&output->cuts);
     from = std::max(from, output->swept);
     for (const std::uint64_t from_where : {sender, take.order.connection}) {
-      const LastCommand* earlier = lookup(output->last_commands, from_where);
+      const LastCommand* earlier = lookup(output->old_last_commands, from_where);
       if (earlier != nullptr && !take.is_booking()) from = std::max(from, earlier->frame + 1);
     }
   }
@@ -94,7 +94,7 @@ struct Step {
   bool is_overtaken_on(Id id) const {
     const OutputState* output = lookup(state.outputs, id);
     const LastCommand* last =
-        output != nullptr ? lookup(output->last_commands, hash_of_sender(command.id.sender)) : nullptr;
+        output != nullptr ? lookup(output->old_last_commands, hash_of_sender(command.id.sender)) : nullptr;
     const auto is_pressed_before = [&](ShowTime other) {
       return command.order.pressed && *command.order.pressed < other - kDateError;
     };
@@ -102,13 +102,13 @@ struct Step {
   }
 
   void note_as_last(OutputState& output) const {
-    LastCommand& last = output.last_commands[hash_of_sender(command.id.sender)];
+    LastCommand& last = output.old_last_commands[hash_of_sender(command.id.sender)];
     last.sequence = command.id.sequence;
     last.tick = tick;
     last.pressed = std::max(last.pressed, command.order.pressed.value_or(last.pressed));
     if (!std::holds_alternative<Take>(command.action)) return;
     last.frame = frame;
-    if (command.order.connection != 0) output.last_commands[command.order.connection] = {.frame = frame};
+    if (command.order.connection != 0) output.old_last_commands[command.order.connection] = {.frame = frame};
   }
 
   Reason operator()(const Take& take) {

@@ -36,7 +36,7 @@ void tidy(ScheduleState& state, FrameNumber tick) {
     output.cuts.erase(output.cuts.begin(), cut_in_force(output.cuts, tick - state.rate.frames_in(kHistory)));
     std::erase_if(output.previews, [&](const Previewed& preview) { return preview.until <= tick; });
     // Any command that these could overtake was pressed so long ago that it is unknown.
-    std::erase_if(output.last_commands, [&](const auto& last) {
+    std::erase_if(output.old_last_commands, [&](const auto& last) {
       return std::max(last.second.frame, last.second.tick) + state.rate.frames_in(kMaxPressAhead) <
              oldest_press;
     });

@@ -17,6 +17,9 @@ bool CatalogueKeeper::is_current(MonoTime now) const {
 
 void CatalogueKeeper::on_request(MonoTime now, Id from, const ApplyRequest& request) {
   const catalogue::State& state = member_.state();
+  if (asking_ && state.proposal && state.proposal->file == key_of(request.file) &&
+      !(decision_ && decision_->version == state.version))
+    node_.call(now, from, Topic::kApplyAnswer, ApplyReply{.file = state.proposal->file, .is_pending = true});
   if (!is_current(now) || state.proposal || request.follows() > state.version) return;
   std::optional<ApplyAnswer> answer = answer_to(request);
   if (!answer && !candidates_.take(now, from, request))
@@ -38,8 +41,8 @@ std::optional<ApplyAnswer> CatalogueKeeper::answer_to(const ApplyRequest& reques
   return ApplyAnswer{is_remembered ? ApplyResult::kOvertaken : ApplyResult::kUnknown, state.version};
 }
 
-void CatalogueKeeper::on_adoptions(Id router, const AdoptionReply& reply) {
-  if (asking_) asking_->hear(router, reply);
+void CatalogueKeeper::on_adoptions(MonoTime now, Id router, const AdoptionReply& reply) {
+  if (asking_) asking_->hear(now, router, reply);
 }
 
 void CatalogueKeeper::on_era_request(MonoTime now, Id router, const EraRequest& request) {

@@ -16,7 +16,7 @@ class CatalogueKeeper {
 
   CatalogueMember& member() { return member_; }
   void on_request(MonoTime now, Id from, const ApplyRequest& request);
-  void on_adoptions(Id router, const AdoptionReply& reply);
+  void on_adoptions(MonoTime now, Id router, const AdoptionReply& reply);
   void on_era_request(MonoTime now, Id router, const EraRequest& request);
   MonoTime poll(MonoTime now);
   /// Whether the node has the catalogue's version, and that is up to date.

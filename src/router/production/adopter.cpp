@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/versions.h"
 #include "router/needs.h"
 #include "router/production/cold_frames.h"
 #include "router/production/uses.h"
@@ -116,38 +117,62 @@ void Adopter::follow(std::optional<ScheduleState> before_adoption) {
 
 /// With one router alone on a version, its death would leave the other two unable to take commands. From the
 /// version's frame on, replicas need it, and so do the gateways and receivers whose work it changes.
-bool Adopter::are_peers_ready(MonoTime now) const {
+std::vector<Id> Adopter::awaited_peers(MonoTime now) const {
   const Show& show = node_.show();
   const Production& production = show.productions.at(id_);
-  const auto is_ready = [&](Id peer) { return node_.link(now, peer).versions.in_use >= show.version; };
-  const auto is_awaited = [&](Id peer) { return node_.link(now, peer).up && !is_ready(peer); };
-  const auto is_awaited_replica = [&](Id router) {
-    return is_awaited(router) && is_replica(show, production, router);
+  std::vector<Id> awaited;
+  const auto is_behind = [&](Id peer) { return node_.link(now, peer).up && !is_ready(now, peer); };
+  const auto await = [&](Id peer) {
+    if (is_behind(peer)) awaited.push_back(peer);
   };
+  for (const Id router : production.routers) {
+    if (is_replica(show, production, router)) await(router);
+  }
   const Show* before = adoption().files.empty() ? &show : show_with(adoption().files.rbegin()->second);
   const auto is_new = [&](Id source) {
     return before == nullptr || !before->flows.contains(source) ||
            show.turnover.is_new_since(source, before->turnover.count);
   };
-  const auto has_awaited_gateway = [&](Id id) {
+  for (const Id id : production.venues) {
     const Site& venue = show.sites.at(id);
-    return std::ranges::any_of(venue.gateways, is_awaited) &&
-           (std::ranges::any_of(venue.cameras, is_new) || std::ranges::any_of(venue.sounds, is_new));
-  };
+    if (std::ranges::any_of(venue.gateways, is_behind) &&
+        (std::ranges::any_of(venue.cameras, is_new) || std::ranges::any_of(venue.sounds, is_new)))
+      std::ranges::for_each(venue.gateways, await);
+  }
   const auto has_new_settings = [&](Id flow) {
     return before == nullptr || (before->output_flows.contains(flow) &&
                                  packet_settings_of(*before, flow) != packet_settings_of(show, flow));
   };
-  const auto has_awaited_receiver = [&](Id id) {
+  for (const Id id : production.outputs) {
     const Output& output = show.outputs.at(id);
-    return std::ranges::any_of(output.deliveries, is_awaited, &Delivery::receiver) &&
-           std::ranges::any_of(output.flows(), has_new_settings);
+    if (std::ranges::any_of(output.deliveries, is_behind, &Delivery::receiver) &&
+        std::ranges::any_of(output.flows(), has_new_settings))
+      std::ranges::for_each(output.deliveries, await, &Delivery::receiver);
+  }
+  return awaited;
+}
+
+bool Adopter::is_ready(MonoTime now, Id peer) const {
+  return node_.link(now, peer).versions.in_use >= node_.show().version;
+}
+
+/// A peer is waited for as long as the version is on its way there, and a while longer.
+bool Adopter::are_peers_ready(MonoTime now) {
+  const auto& routers = node_.show().productions.at(id_).routers;
+  const auto is_taking_it = [&](Id peer) {
+    return !is_ready(now, peer) && node_.link(now, peer).versions.is_taking_newer;
   };
-  const bool awaits_any = std::ranges::any_of(production.routers, is_awaited_replica) ||
-                          std::ranges::any_of(production.venues, has_awaited_gateway) ||
-                          std::ranges::any_of(production.outputs, has_awaited_receiver);
-  return std::ranges::any_of(production.routers, is_ready) &&
-         (!awaits_any || now >= behind_since_ + kWaitForThird);
+  const std::vector<Id> awaited = awaited_peers(now);
+  const bool has_second = std::ranges::any_of(routers, [&](Id router) { return is_ready(now, router); });
+  if (std::ranges::any_of(awaited, is_taking_it) ||
+      (!has_second && std::ranges::any_of(routers, is_taking_it)))
+    held_up_at_ = now;
+  return has_second && (awaited.empty() || now >= std::max(behind_since_, held_up_at_) + kWaitForThird);
+}
+
+bool Adopter::is_held_up(MonoTime now) const {
+  return node_.versions().is_taking_newer(now) ||
+         (adoption().is_before(node_.show().version) && now < held_up_at_ + kWaitForThird);
 }
 
 void Adopter::offer(MonoTime now, Duration lead, FrameNumber leaving, FrameNumber tick, CommandBatch& batch) {

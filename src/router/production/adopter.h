@@ -10,7 +10,8 @@ namespace framelock {
 
 class Adopter {
  public:
-  /// A version is adopted once two routers run it. They wait this long for others that need it by its frame.
+  /// A version is adopted once two routers run it. They wait this long for others that need it by its frame,
+  /// counted from when it was last on its way to one of those.
   static constexpr Duration kWaitForThird = 3s;
 
   Adopter(Node& node, const schedule::Member& member, Id production)
@@ -26,13 +27,17 @@ class Adopter {
   void judge(CommandBatch& batch) const;
   /// Empty until two disks have the review of the state's version.
   std::optional<Adopted> adopted() const;
+  /// Whether it waits for a version that is on its way, to this router or to a node that must have it.
+  bool is_held_up(MonoTime now) const;
 
   /// An output's cuts for the frames from `first` up to `end`, each with the settings by which it is made.
   std::vector<Cut> cuts_of(Id id, const OutputState& output, FrameNumber first, FrameNumber end) const;
 
  private:
   const Adoption& adoption() const { return member_.state().adoption; }
-  bool are_peers_ready(MonoTime now) const;
+  std::vector<Id> awaited_peers(MonoTime now) const;
+  bool is_ready(MonoTime now, Id peer) const;
+  bool are_peers_ready(MonoTime now);
   const Show* show_numbered(std::uint64_t version) const;
   const Show* show_with(std::uint64_t file) const;
   FrameNumber frame_of_version() const;
@@ -46,6 +51,7 @@ class Adopter {
   /// The last state under the node's version, if the other two routers have adopted a later one.
   std::optional<ScheduleState> overtaken_;
   MonoTime behind_since_;                    ///< When it got the first of the versions that the state lacks.
+  MonoTime held_up_at_ = MonoTime::min();    ///< When one was last on its way to a peer that it awaits.
   FrameNumber offered_ = schedule::kNoTick;  ///< The last tick in which it put an entry.
   std::uint64_t offered_version_ = 0;        ///< Of its last Adopt.
   FrameNumber offered_frame_ = 0;            ///< Likewise.

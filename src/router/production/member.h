@@ -50,6 +50,7 @@ class ProductionMember {
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
   void poll(MonoTime now, std::size_t slot_bytes);
   std::optional<Adopted> adopted() const { return adopter_.adopted(); }
+  bool is_held_up_by_version(MonoTime now) const { return adopter_.is_held_up(now); }
   void add_status(MonoTime now, Status& status) const;
 
   bool has_commands() const { return !commands_.empty(); }
