@@ -67,10 +67,10 @@ void AsRunLog::review() {
 void AsRunLog::review_eras(const Production& production, const VolumeHead& own) {
   std::vector<const Volume*> its;
   std::uint64_t reached = own.era;
-  for (const auto& [id, volume] : volumes_.all()) {
-    if (volume.production != production.name || volume.is_only_found() || volume.head.era > own.era) continue;
-    its.push_back(&volume);
-    if (volume.head.era == own.era) reached = std::max(reached, volume.outlasted);
+  for (const Volume* volume : volumes_.of(production.name)) {
+    if (volume->is_only_found() || volume->head.era > own.era) continue;
+    its.push_back(volume);
+    if (volume->head.era == own.era) reached = std::max(reached, volume->outlasted);
   }
   // A catalogue that it has missed may have given an order.
   const std::uint64_t least = least_era(production.added, show_->version);
@@ -208,14 +208,13 @@ bool AsRunLog::is_whole(const std::string& production, const Holdings& own,
   const bool has_silent_peer =
       live != nullptr &&
       std::ranges::any_of(lookup_named(show_->productions, production)->routers, is_silent);
-  return std::ranges::none_of(volumes_.all(), [&](const auto& each) {
-    const Volume& volume = each.second;
+  return std::ranges::none_of(volumes_.of(production), [&](const Volume* each) {
+    const Volume& volume = *each;
     const TimeSpan kept{kept_from(*show_, volume, *time_), head.until};
-    return volume.production == production && keeps(*show_, volume, node_.self().id) &&
-           volume.last_heard_of() >= kept.from &&
+    return keeps(*show_, volume, node_.self().id) && volume.last_heard_of() >= kept.from &&
            (has_silent_peer || std::ranges::any_of(volume.routers, is_silent)) &&
-           std::ranges::any_of(unsure_times(volumes_.all(), volume, own.of(each.first).rows,
-                                            std::span(&head, head.id == each.first ? 1 : 0), *time_),
+           std::ranges::any_of(unsure_times(volumes_.all(), volume, own.of(volume.head.id).rows,
+                                            std::span(&head, head.id == volume.head.id ? 1 : 0), *time_),
                                [&](const TimeSpan& span) { return span.meets(kept); });
   });
 }

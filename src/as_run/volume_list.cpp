@@ -42,14 +42,34 @@ VolumeList::VolumeList(Records& records) : records_(records) {
     if (!is_well_formed(record.volumes)) continue;
     volumes_.merge(record.volumes);
   }
+  for (const auto& [id, volume] : volumes_) by_production_[volume.production].insert(id);
   for (const std::string& name : records_.names(taken_part_prefix()))
     taken_part_.merge(decode<TakenPart>(*records_.get(name)).value_or(TakenPart()).volumes);
 }
 
+std::vector<const Volume*> VolumeList::of(const std::string& production) const {
+  std::vector<const Volume*> its;
+  if (const std::set<VolumeId>* ids = lookup(by_production_, production)) {
+    for (const VolumeId id : *ids) its.push_back(&volumes_.at(id));
+  }
+  return its;
+}
+
+void VolumeList::unlist(const std::string& production, VolumeId id) {
+  std::set<VolumeId>& ids = by_production_[production];
+  ids.erase(id);
+  if (ids.empty()) by_production_.erase(production);
+}
+
 void VolumeList::learn(const Volume& volume) {
-  Volume& known = volumes_[volume.head.id];
+  const auto [entry, is_new] = volumes_.try_emplace(volume.head.id);
+  Volume& known = entry->second;
   Volume before = known;
   known.merge(volume);
+  if (is_new || known.production != before.production) {
+    unlist(before.production, entry->first);
+    by_production_[known.production].insert(entry->first);
+  }
   if (known == before) return;
   unsaved_.insert(known.production);
   const bool has_rows = before.head.rows != known.head.rows;
@@ -91,14 +111,19 @@ void VolumeList::forget_old(const Show& show, ShowTime now, const Holdings& hold
   for (const auto& [id, volume] : volumes_) {
     if (volume.last_heard_of() < kept_from(show, volume, now) && !holdings.volumes.contains(id)) continue;
     staying.insert(id);
-    for (const auto& [earlier_id, earlier] : volumes_) {
-      if (volume.may_follow(earlier)) staying.insert(earlier_id);
+    if (volume.head.previous != kUnknownVolume) {
+      staying.insert(volume.head.previous);
+      continue;
+    }
+    for (const Volume* earlier : of(volume.production)) {
+      if (volume.may_follow(*earlier)) staying.insert(earlier->head.id);
     }
   }
   std::erase_if(volumes_, [&](const auto& each) {
     if (staying.contains(each.first)) return false;
     unsaved_.insert(each.second.production);
     taken_part_.erase(each.first);
+    unlist(each.second.production, each.first);
     return true;
   });
   patience_ = 0ns;
@@ -135,9 +160,9 @@ void VolumeList::save() {
   for (const std::string& production : std::exchange(unsaved_, {})) {
     Record record;
     TakenPart taken;
-    for (const auto& [id, volume] : volumes_) {
-      if (volume.production != production) continue;
-      record.volumes[id] = volume;
+    for (const Volume* volume : of(production)) {
+      const VolumeId id = volume->head.id;
+      record.volumes[id] = *volume;
       if (took_part(id)) taken.volumes.insert(id);
     }
     put(records_, std::string(kPrefix) + production, record);

@@ -11,6 +11,8 @@ class VolumeList {
   explicit VolumeList(Records& records);
 
   const Volumes& all() const { return volumes_; }
+  /// In the order of their ids. Learning of another does not upset a walk through them.
+  std::vector<const Volume*> of(const std::string& production) const;
   void learn(const Volume& volume);
   /// The volumes of these rows have at least so many.
   void learn(const Holdings& holdings);
@@ -32,8 +34,11 @@ class VolumeList {
   void save();
 
  private:
+  void unlist(const std::string& production, VolumeId id);
+
   Records& records_;
   Volumes volumes_;
+  std::map<std::string, std::set<VolumeId>> by_production_;
   std::set<VolumeId> taken_part_;
   std::set<std::string> unsaved_;  ///< By production.
   /// The longest that they may wait since the last save.

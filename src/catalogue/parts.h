@@ -7,8 +7,8 @@
 
 namespace framelock {
 
-/// Of all the parts of one show file together.
-inline constexpr std::uint64_t kMaxFileBytes = 256 << 20;
+/// Of all the parts of one show file together: 16 stills of 16 MiB, the text, and what is pinned beside it.
+inline constexpr std::uint64_t kMaxFileBytes = 288 << 20;
 
 FileKey key_of(const FileListing& listing);
 bool is_within_limits(const FileListing& listing);

@@ -1,5 +1,7 @@
 #include "io/http_client.h"
 
+#include "catalogue/parts.h"
+
 #include <fmt/core.h>
 
 #include <regex>
@@ -9,7 +11,8 @@
 namespace framelock::http {
 namespace {
 
-constexpr std::size_t kMaxResponseBytes = 256 << 20;
+/// A version may hold two files, each with its stills.
+constexpr std::size_t kMaxResponseBytes = 2 * kMaxFileBytes + (1 << 20);
 
 beast::http::request<beast::http::string_body> message_of(const Remote& remote, const Request& request) {
   beast::http::request<beast::http::string_body> message;

@@ -14,7 +14,7 @@ namespace framelock {
 /// tests/store/fixtures has a store of each released one. It also covers the rules of the state machine,
 /// since stored ticks are replayed. A new rule needs no migration if it applies only to entries that ask for
 /// it.
-inline constexpr int kStoreVersion = 7;
+inline constexpr int kStoreVersion = 8;
 inline constexpr std::string_view kStoreFileName = "schedule.db";
 /// The file takes its space in steps of this, and gives none back.
 inline constexpr int kStoreStepBytes = 8 << 20;
@@ -49,7 +49,7 @@ class StoreFile {
 
  private:
   void migrate_from_format5();
-  void migrate_from_format6();
+  void migrate_from_format6_or_7();
   void make_tables();
   /// By production, in the order of their positions.
   std::map<Id, std::vector<Buffer>> read_records();

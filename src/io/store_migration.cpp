@@ -247,12 +247,13 @@ void StoreFile::migrate_from_format5() {
   spdlog::info("the store has been brought from format 5 to {}", kStoreVersion);
 }
 
-/// Its ticks ask for none of the rules that have come since, so they stay as they are.
-void StoreFile::migrate_from_format6() {
+/// Their ticks ask for none of the rules that have come since, so they stay as they are.
+void StoreFile::migrate_from_format6_or_7() {
+  const std::int64_t was = version_;
   begin();
   make_tables();
   commit();
-  spdlog::info("the store has been brought from format 6 to {}", kStoreVersion);
+  spdlog::info("the store has been brought from format {} to {}", was, kStoreVersion);
 }
 
 /// The log is copied first, which may be done twice without harm. Then one transaction changes the format. So
@@ -260,7 +261,7 @@ void StoreFile::migrate_from_format6() {
 void StoreFile::migrate(const Show& show, const std::filesystem::path& folder) {
   const std::int64_t was = version_;
   if (is_new() || was == kStoreVersion) return;
-  if (was == 6) return migrate_from_format6();
+  if (was >= 6) return migrate_from_format6_or_7();
   if (was == 5) return migrate_from_format5();
   OldRecords old = read_old(was, read_records());
   const std::vector<RecordSave> log_records = take_log_records(old, folder);

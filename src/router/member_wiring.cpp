@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "migration/origins.h"
+#include "node/versions.h"
 
 namespace framelock {
 namespace {
@@ -13,7 +14,15 @@ Era kept_era(const Records& records, Id id) {
 
 }  // namespace
 
-schedule::MemberSetup setup_of_member(Node& node, const schedule::Store& store, Id id, Rate rate,
+schedule::LedgerCarrier carrier_of(Node& node) {
+  PartExchange& parts = node.versions().parts();
+  return {parts.shelf(), [&parts](MonoTime now, Id source, const PartName& part) {
+            return parts.fetch(now, source, {part});
+          }};
+}
+
+schedule::MemberSetup setup_of_member(Node& node, const schedule::Store& store,
+                                      schedule::LedgerCarrier& carrier, Id id, Rate rate,
                                       std::function<CommandBatch(FrameNumber tick)> batch_for) {
   return {.production = id,
           .node = node.self().id,
@@ -22,7 +31,8 @@ schedule::MemberSetup setup_of_member(Node& node, const schedule::Store& store, 
           .batch_for = std::move(batch_for),
           .choose_migrated = migration::choose_ledger,
           .may_be_mixed = migration::may_be_mixed,
-          .is_disk_as_left = store.is_as_left(id)};
+          .is_disk_as_left = store.is_as_left(id),
+          .carrier = &carrier};
 }
 
 schedule::Stored load_schedule(schedule::Store& store, const Production& production) {

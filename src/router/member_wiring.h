@@ -6,7 +6,9 @@
 
 namespace framelock {
 
-schedule::MemberSetup setup_of_member(Node& node, const schedule::Store& store, Id id, Rate rate,
+schedule::LedgerCarrier carrier_of(Node& node);
+schedule::MemberSetup setup_of_member(Node& node, const schedule::Store& store,
+                                      schedule::LedgerCarrier& carrier, Id id, Rate rate,
                                       std::function<CommandBatch(FrameNumber tick)> batch_for);
 
 /// Without the schedule of an earlier production that had its name.

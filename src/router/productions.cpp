@@ -7,6 +7,7 @@
 #include "link/beat.h"
 #include "node/seatings.h"
 #include "router/catalogue/founder.h"
+#include "router/member_wiring.h"
 #include "router/production/member.h"
 
 namespace framelock {
@@ -45,6 +46,7 @@ Productions::Productions(Node& node, CameraOutlook& outlook, schedule::Store& st
     : node_(node),
       outlook_(outlook),
       store_(store),
+      carrier_(carrier_of(node)),
       as_run_(node, store, store.as_run()),
       founder_(std::make_unique<CatalogueFounder>(node)) {}
 
@@ -95,7 +97,7 @@ bool Productions::finds_backup(Id production) {
 void Productions::add_members(MonoTime now) {
   if (node_.show().version == 0) return;
   if (!keeper_ && takes_part(now, catalogue::kId) && node_.versions().newest().number != 0) {
-    keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, as_run_, now);
+    keeper_ = std::make_unique<CatalogueKeeper>(node_, store_, carrier_, as_run_, now);
     keeper_at_ = MonoTime::min();
     keeper_->member().on_show(now);
   }
@@ -103,7 +105,7 @@ void Productions::add_members(MonoTime now) {
     // A backup is offered to whichever routers the production has moved to since.
     if (members_.contains(id) || !(takes_part(now, id) || finds_backup(id))) continue;
     const auto& member = members_[id] =
-        std::make_unique<ProductionMember>(node_, outlook_, store_, as_run_, now, id);
+        std::make_unique<ProductionMember>(node_, outlook_, store_, carrier_, as_run_, now, id);
     member->on_show(now);
     cut_lists_[id] = member->cut_list();
     changed_ = true;

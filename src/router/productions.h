@@ -8,6 +8,7 @@
 #include "node/node.h"
 #include "router/router_plan.h"
 #include "router/seat_calls.h"
+#include "schedule/ledger_post.h"
 #include "schedule/store.h"
 
 namespace framelock {
@@ -61,6 +62,7 @@ class Productions {
   Node& node_;
   CameraOutlook& outlook_;
   schedule::Store& store_;
+  schedule::LedgerCarrier carrier_;
   AsRunLog as_run_;
   SeatCalls calls_{node_};
   std::set<Id> looked_up_;  ///< The productions of which the store has been searched for a backup.

@@ -32,7 +32,13 @@ void Callers::hear(MonoTime now, Id from, const Report& report) {
   }
   caller = {from,         report.standing, report.serial, report.heard,      report.wants_ledger,
             report.seats, report.lineage,  now,           std::move(ledger), commits_since,
-            committed_at};
+            committed_at, report.label};
+}
+
+void Callers::add_ledger(Id node, const LedgerLabel& label, Ledger ledger) {
+  const auto sender = std::ranges::find_if(
+      callers_, [&](const auto& each) { return each.second.node == node && each.second.label == label; });
+  if (sender != callers_.end()) sender->second.ledger = std::move(ledger);
 }
 
 bool Callers::is_running(const Caller& caller) const {

@@ -20,6 +20,7 @@ struct Caller {
   /// The first and the last report of an unbroken run in which it has committed ticks.
   MonoTime commits_since = MonoTime::min();
   MonoTime committed_at = MonoTime::min();
+  std::optional<LedgerLabel> label;  ///< From its newest report.
 
   bool is_starting() const { return standing.starting.has_value(); }
   bool hears(Life life) const { return std::ranges::count(has_heard, life) > 0; }
@@ -34,6 +35,8 @@ struct Caller {
 class Callers {
  public:
   void hear(MonoTime now, Id from, const Report& report);
+  /// It counts as sent by whichever of that router's processes still gives that label.
+  void add_ledger(Id node, const LedgerLabel& label, Ledger ledger);
   /// That process has joined this router's generation.
   void forget(Id node, std::uint64_t process);
   /// Call it before each look. `silence` is the longest gap between the reports of a router that is well.

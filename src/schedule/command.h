@@ -195,10 +195,11 @@ struct CommandBatch {
   bool follows_another_log = false;  ///< The production has rows from before its schedule began from nothing.
   bool is_for_tidying = false;       ///< It counts though it has nothing else. See `needs_tidying`.
   std::optional<std::map<Id, Id>> leaders;  ///< As in Adopt, for a state whose last one did not give them.
+  bool copies_near_bookings = false;        ///< See `lacks_near_bookings` in schedule/followers.h.
 
   bool empty() const {
     return !adopt && !review && !lead && commands.empty() && holders.empty() && seats.empty() &&
-           catalogue.empty() && !follows_another_log && !is_for_tidying && !leaders;
+           catalogue.empty() && !follows_another_log && !is_for_tidying && !leaders && !copies_near_bookings;
   }
 };
 

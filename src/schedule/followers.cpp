@@ -38,24 +38,26 @@ Switch copy_for(const OutputState& follower, Switch cut) {
   return cut;
 }
 
-/// Adds the leader's takes that passed the follower by.
+bool is_missing(const Switch* own) { return own == nullptr || own->fallback; }
+
+/// Adds the leader's takes that passed the follower by. Those before `near` are added though there is no
+/// room.
 void copy_missed_cuts(const ScheduleState& state, const OutputState& leader, OutputState& follower,
-                      FrameNumber from) {
+                      FrameNumber from, FrameNumber near = 0) {
   std::optional<std::size_t> bookings;  // Counting reads the whole state.
   bool has_rejoined = false;
   for (auto at = leader.cuts.lower_bound(from); at != leader.cuts.end(); ++at) {
     const auto& [frame, cut] = *at;
     if (!is_followed(cut, leader.layers())) continue;
     Switch* own = lookup(follower.cuts, frame);
-    const bool is_missing = own == nullptr || own->fallback;
-    has_rejoined |= cut.is_booking() || (!is_missing && own->with_leader != WithLeader::kNo);
+    has_rejoined |= cut.is_booking() || (!is_missing(own) && own->with_leader != WithLeader::kNo);
     if (!has_rejoined) continue;
-    if (!is_missing) {
+    if (!is_missing(own)) {
       own->with_leader = std::max(own->with_leader, WithLeader::kInPart);
       continue;
     }
     if (!bookings) bookings = count_bookings(state);
-    if (++*bookings > kMaxBookingsWithCopies) return;
+    if (++*bookings > kMaxBookingsWithCopies && frame >= near) return;
     follower.cuts[frame] = copy_for(follower, cut);
     void_fallbacks_after(follower.cuts, frame);
   }
@@ -214,6 +216,32 @@ void keep_in_step(ScheduleState& state, OutputState& follower, FrameNumber from)
 void keep_all_in_step(ScheduleState& state, FrameNumber tick) {
   const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
   for (auto& output : state.outputs) keep_in_step(state, output.second, unleased);
+}
+
+bool lacks_near_bookings(const ScheduleState& state, FrameNumber tick) {
+  const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
+  const FrameNumber near = tick + state.rate.frames_in(kNearBooking / 2);
+  return std::ranges::any_of(state.outputs, [&](const auto& output) {
+    const OutputState& follower = output.second;
+    const OutputState* leader = find_leader(state, follower, follower.leader.value_or(Id{}));
+    const FrameNumber from = std::max(unleased, follower.cuts.begin()->first + 1);
+    if (leader == nullptr || !follower.locked_by.empty() || from >= near) return false;
+    return std::any_of(leader->cuts.lower_bound(from), leader->cuts.lower_bound(near), [&](const auto& cut) {
+      return cut.second.is_booking() && is_followed(cut.second, leader->layers()) &&
+             is_missing(lookup(follower.cuts, cut.first));
+    });
+  });
+}
+
+void copy_near_bookings(ScheduleState& state, FrameNumber tick) {
+  const FrameNumber unleased = first_unleased_frame(state.leases, state.rate, tick);
+  for (auto& [id, follower] : state.outputs) {
+    const OutputState* leader = find_leader(state, follower, follower.leader.value_or(Id{}));
+    if (leader == nullptr || !follower.locked_by.empty()) continue;
+    copy_missed_cuts(state, *leader, follower, std::max(unleased, follower.cuts.begin()->first + 1),
+                     tick + state.rate.frames_in(kNearBooking));
+  }
+  keep_all_in_step(state, tick);
 }
 
 }  // namespace framelock

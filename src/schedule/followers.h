@@ -27,4 +27,10 @@ void keep_in_step(ScheduleState& state, OutputState& follower, FrameNumber from)
 /// The same for every output, from the frame of a slow cut.
 void keep_all_in_step(ScheduleState& state, FrameNumber tick);
 
+/// A follower gets a booking that is this near even past kMaxBookingsWithCopies, so it misses none.
+inline constexpr Duration kNearBooking = 30s;
+/// Whether an unlocked follower lacks one that is half as near. A router then asks for the copies.
+bool lacks_near_bookings(const ScheduleState& state, FrameNumber tick);
+void copy_near_bookings(ScheduleState& state, FrameNumber tick);
+
 }  // namespace framelock

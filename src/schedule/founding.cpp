@@ -33,6 +33,19 @@ bool has_taken_up(const Caller* caller, const Proposal& proposal) {
   return caller != nullptr && caller->is_starting() && caller->standing.starting->proposal == proposal;
 }
 
+bool is_busy_with_ledger(const Caller* caller) {
+  return caller != nullptr && caller->is_starting() && caller->standing.starting->is_busy_with_ledger;
+}
+
+/// Whether it has been named in a proposal, and the opening is on its way.
+bool awaits_opening(const Founding::Scene& scene) {
+  return std::ranges::any_of(scene.callers.current(), [&](const Caller* caller) {
+    return caller->is_starting() && caller->standing.starting->proposal &&
+           names(*caller->standing.starting->proposal, scene.mine.life) &&
+           (scene.is_fetching || is_busy_with_ledger(caller));
+  });
+}
+
 /// An offer counts once its router has heard this life, so that its clock was read after both had stopped. It
 /// must know of this era too, or it may be from before its ticket was drawn.
 std::vector<Offer> offers_of(const Founding::Scene& scene) {
@@ -224,10 +237,23 @@ bool Founding::wants_ledger(const Caller& caller, Life mine) const {
 }
 
 Founding::Outcome Founding::poll(const Scene& scene) {
-  if (try_) return pursue(scene);
+  if (try_) {
+    wait_for_ledgers(scene);
+    return pursue(scene);
+  }
   take_up_a_proposal(scene);
   if (!try_) propose(scene);
   return Outcome::kWaits;
+}
+
+/// A try lasts for as long as its opening is on its way to any founder, and a while longer.
+void Founding::wait_for_ledgers(const Scene& scene) {
+  const auto is_at_work = [&](Life life) {
+    return life == scene.mine.life ? scene.mine.starting->is_busy_with_ledger
+                                   : is_busy_with_ledger(scene.callers.of(life));
+  };
+  if (std::ranges::any_of(try_->proposal.lives, is_at_work))
+    try_->ends = std::max(try_->ends, scene.now + kFirstTryLasts);
 }
 
 Founding::Outcome Founding::pursue(const Scene& scene) const {
@@ -302,6 +328,7 @@ bool Founding::waits_for_the_third(const Scene& scene, const Plan& plan) {
   const bool is_heard = std::ranges::any_of(routers, [&](Id router) {
     return std::ranges::count(offers, router, &Offer::node) == 0 && scene.callers.of(router) != nullptr;
   });
+  if (is_heard && scene.is_fetching) return true;
   return scene.now <
          *partnered_since_ + at_this_rate(is_heard ? kWaitForHeard : kWaitForUnheard, scene.setup.rate);
 }
@@ -355,7 +382,8 @@ void Founding::propose(const Scene& scene) {
     return scene.callers.is_running(*caller) && era == scene.mine.era && caller->seats &&
            !scene.conditions.known.rules_out(era, caller->seats->routers());
   };
-  if (!scene.mine.closing || std::ranges::any_of(scene.callers.current(), runs_it)) return rest();
+  if (!scene.mine.closing || std::ranges::any_of(scene.callers.current(), runs_it) || awaits_opening(scene))
+    return rest();
 
   std::vector<Offer> offers = offers_of(scene);
   Plan plan = plan_for(scene, offers);
@@ -384,15 +412,20 @@ void Founding::propose(const Scene& scene) {
     const auto has_order = [&](const Offer& offer) { return offer.terms.order == name_of_order(lives); };
     return doubt == Doubt::kNone || (needs_only_consent(doubt) && std::ranges::any_of(offers, has_order));
   };
-  if (verdict_.lives != lives || scene.now >= verdict_.expires)
+  if (verdict_.lives != lives || (scene.now >= verdict_.expires && !ready_since_)) {
+    if (!scene.take_time_to_copy()) return;
     verdict_ = {lives, open(scene, plan, {}, *first).doubt, scene.now + kVerdictLasts};
+  }
   if (!may_go_ahead(verdict_.doubt)) return ready_since_.reset();
 
   if (!ready_since_) ready_since_ = scene.now;
   const auto turn = std::ranges::find(offers, scene.setup.node, &Offer::node) - offers.begin();
   if (scene.now < *ready_since_ + turn * at_this_rate(kTurnToPropose, scene.setup.rate)) return;
+  const auto is_busy = [](const Offer& offer) { return offer.terms.is_busy_with_ledger; };
+  if (std::any_of(offers.begin(), offers.begin() + turn, is_busy) || !scene.take_time_to_copy()) return;
   const Generation fresh = next_generation(scene, offers);
   Opening opening = open(scene, plan, fresh, *first);
+  verdict_ = {lives, opening.doubt, scene.now + kVerdictLasts};
   if (may_go_ahead(opening.doubt))
     take_up(scene, {fresh, lives, plan.right == Plan::Right::kEra}, std::move(opening.ledger));
 }

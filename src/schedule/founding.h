@@ -37,6 +37,9 @@ class Founding {
     const Standing& mine;
     const Ledger& ledger;  ///< The one that this life offers.
     const Callers& callers;
+    bool is_fetching = false;  ///< A ledger is on its way to this router.
+    /// Judging a start copies a ledger. False if that must wait its turn.
+    std::function<bool()> take_time_to_copy;
   };
   enum class Outcome : std::uint8_t {
     kWaits,
@@ -84,6 +87,7 @@ class Founding {
     MonoTime expires;
   };
 
+  void wait_for_ledgers(const Scene& scene);
   Outcome pursue(const Scene& scene) const;
   void take_up_a_proposal(const Scene& scene);
   void take_up(const Scene& scene, const Proposal& proposal, Ledger opening);

@@ -15,14 +15,26 @@ void gather_old_last_commands(ScheduleState& state) {
   }
 }
 
+bool is_sound(const Ledger& ledger) {
+  return ledger.first >= 0 && ledger.next >= ledger.first && ledger.next <= kLastTick &&
+         ledger.age_at_first >= 0ns && ledger.age_at_first <= Duration::max() / 4 &&
+         is_well_formed(ledger.state);
+}
+
 }  // namespace
 
 std::optional<Ledger> Ledger::read(Bytes bytes) {
   auto ledger = decode<Ledger>(bytes);
-  if (ledger && (ledger->first < 0 || ledger->next < ledger->first || ledger->next > kLastTick ||
-                 ledger->age_at_first < 0ns || ledger->age_at_first > Duration::max() / 4 ||
-                 !is_well_formed(ledger->state)))
-    ledger.reset();
+  if (ledger && !is_sound(*ledger)) ledger.reset();
+  return ledger;
+}
+
+std::optional<Ledger> Ledger::read(Bytes head, Bytes state) {
+  auto ledger = decode<Ledger>(head);
+  auto decoded = decode<ScheduleState>(state);
+  if (!ledger || !decoded) return std::nullopt;
+  ledger->state = *std::move(decoded);
+  if (!is_sound(*ledger)) ledger.reset();
   return ledger;
 }
 

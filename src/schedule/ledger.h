@@ -24,9 +24,14 @@ struct Ledger {
 
   /// Empty unless `bytes` is a well-formed ledger.
   static std::optional<Ledger> read(Bytes bytes);
+  /// Likewise, from the encodings of `without_state()` and of the state.
+  static std::optional<Ledger> read(Bytes head, Bytes state);
   /// What a disk holds. Empty if it makes no sense, which is damage. A new disk holds the default ledger.
   static std::optional<Ledger> restore(const Stored& stored);
 
+  Ledger without_state() const {
+    return {generation, first, next, {}, age_at_first, has_new_tickets, ancestors};
+  }
   bool has_run() const { return next > first; }
   /// Until then some founder's disk may still hold an earlier ticket, and could start from that.
   bool do_tickets_count() const { return has_run() || !has_new_tickets; }

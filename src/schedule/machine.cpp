@@ -207,6 +207,7 @@ std::vector<Answer> apply_slot(ScheduleState& state, FrameNumber tick, int /*own
   if (batch.version == state.adoption.version) {
     for (const JudgedCommand& judged : batch.commands) answers.push_back(answer(state, tick, judged));
   }
+  if (batch.copies_near_bookings) copy_near_bookings(state, tick);
   change_holders(state.leases, tick, batch.holders);
   return answers;
 }

@@ -98,16 +98,9 @@ void Member::learn(MonoTime now, int peer, const Report& report) {
   other.third_hop = {std::chrono::microseconds(report.third_delay_us), report.third_up};
   other.next = std::max(other.next, theirs.next);
   has_heard_a_vote_ |= theirs.closing.has_value();
+  other.label = report.label;
   if (!report.ledger.empty() && theirs.next > ledger_.next) {
-    if (auto ahead = Ledger::read(report.ledger); ahead && ahead->next > ledger_.next) {
-      const Ledger before = std::exchange(ledger_, *std::move(ahead));
-      note_commands(before.next, before.state.commands);
-      slots_.trim(ledger_.next, ledger_.next);
-      archive_.need_snapshot();
-      cross_check_ = CrossCheck(self_);
-      committed_at_ = now;
-      ++counters_.ledgers_loaded;
-    }
+    if (auto ahead = Ledger::read(report.ledger)) catch_up(now, *std::move(ahead));
   }
   slots_.hear(peer, report);
   commit(now);
@@ -140,7 +133,8 @@ void Member::commit(MonoTime now) {
   }
   if (!is_seated()) check_seats(ledger_.generation, seats());
   const auto [one, other] = peers_of(self_);
-  slots_.trim(std::min(peers_[one].next, peers_[other].next), ledger_.next);
+  slots_.trim(std::min(peers_[one].next, peers_[other].next), ledger_.next,
+              has_parcels() ? kMaxRunsBesideParcel : kMaxCommittedRuns);
 }
 
 void Member::note_commands(FrameNumber first, std::uint64_t commands_before) {
@@ -178,7 +172,6 @@ void Member::restart_from_disk() {
 Effects Member::poll(MonoTime now, const Conditions& conditions) {
   if (!has_bad_memory() || replaced_) {
     Effects effects = take_turn(now, conditions);
-    if (!std::ranges::all_of(effects.reports, &Buffer::empty, &Report::ledger)) check_memory();
     if (!has_bad_memory() || replaced_) return effects;
     if (effects.save)
       return {.save = std::move(effects.save), .other_history = std::move(effects.other_history)};
@@ -192,6 +185,8 @@ Effects Member::take_turn(MonoTime now, const Conditions& conditions) {
   Effects effects;
   if (replaced_ || stopped_) return last_words(now);
   callers_.expire(now, silence());
+  collect_ledger(now);
+  if (replaced_ || stopped_) return last_words(now);
   if (is_in_generation_ && must_leave(now, conditions)) {
     if (!check_memory()) return effects;
     ++counters_.freezes;
@@ -218,7 +213,12 @@ Effects Member::take_turn(MonoTime now, const Conditions& conditions) {
     }
   }
   effects.save = archive_.take_save(now, papers_, counters_.joins > 0 ? &ledger_ : nullptr);
+  if (effects.save && effects.save->snapshot) post_.charge(now, effects.save->snapshot->size());
+  drop_old_parcels(now);
   send_reports(now, conditions, effects);
+  // Its own ledger goes on the shelf first, since it may have the very state that is wanted.
+  if (!post_.is_waiting_for_time() || post_.has_fetch()) post_.want(now, labels_wanted(now));
+  effects.wake = std::min(effects.wake, post_.end_turn(now));
   return effects;
 }
 
@@ -285,6 +285,7 @@ Standing Member::standing(MonoTime now) const {
                     .closing = closing_};
   if (!is_in_generation_) {
     standing.starting = offer();
+    standing.starting->is_busy_with_ledger = post_.is_fetching(now) || post_.is_waiting_for_time();
     return standing;
   }
   standing.place = static_cast<std::uint8_t>(self_);

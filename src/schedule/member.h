@@ -200,11 +200,25 @@ class Member {
   void send_reports(MonoTime now, const Conditions& conditions, Effects& effects);
   Effects last_words(MonoTime now) const;
   std::optional<Report> report_to(Id router, MonoTime now, const Standing& mine);
-  const Ledger* ledger_for(const Caller& caller) const;
   bool needs_catching_up(int peer, MonoTime now) const;
   void tell_peer(int peer, MonoTime now, bool is_behind, Report& report);
   Duration round_trip_to(std::optional<int> peer) const;
   std::optional<int> peer_at(Id router) const;
+
+  // member_ledgers.cpp
+  const Ledger* ledger_for(const Caller& caller) const;
+  /// Returns whether that is news.
+  bool give_ledger(MonoTime now, const Caller& caller, const Ledger& ledger, Report& report);
+  /// False if it must wait its turn.
+  bool give_ledger_to_peer(MonoTime now, int peer, Report& report);
+  ParcelPtr pack(MonoTime now, const Ledger& ledger, Report& report);
+  void drop_old_parcels(MonoTime now);
+  void drop_parcels();
+  bool has_parcels() const;
+  bool wants_ledger_of(const Caller& caller) const;
+  std::vector<LedgerPost::Wanted> labels_wanted(MonoTime now) const;
+  void collect_ledger(MonoTime now);
+  void catch_up(MonoTime now, Ledger ahead);
 
   MemberSetup setup_;
   bool found_damage_;
@@ -215,6 +229,7 @@ class Member {
   Life life_;
   Callers callers_;
   std::map<Id, Told> told_;
+  LedgerPost post_{setup_.carrier};
   std::uint64_t serial_ = 0;
   std::optional<FrameNumber> closing_;  ///< As in Standing.
   HopBudget hops_;

@@ -4,7 +4,6 @@
 #include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 #include "schedule/member.h"
-#include "wire/codec.h"
 
 namespace framelock::schedule {
 namespace {
@@ -19,6 +18,7 @@ bool is_news(const Standing& standing, const Standing& told, FrameNumber changed
     std::optional<Starting> starting = each.starting;
     // Each report brings a new tick to quote. Two routers would answer each other without end.
     if (starting && starting->request) starting->request->next = 0;
+    if (starting) starting->is_busy_with_ledger = false;
     return std::tuple(each.life, each.era, each.closing, starting, std::min(each.saved, changed + 1),
                       each.nominee);
   };
@@ -85,44 +85,29 @@ Duration Member::round_trip_to(std::optional<int> peer) const {
   return 2 * hop + kConfirmTime;
 }
 
-/// A ledger is large, so it goes only to a life that could come in by it.
-const Ledger* Member::ledger_for(const Caller& caller) const {
-  if (!caller.is_starting()) return nullptr;
-  const Life life = caller.standing.life;
-  if (joined()) return caller.wants_ledger && seats().place_of(life) ? &ledger_ : nullptr;
-  const Proposal* proposal = founding_.proposal();
-  if (proposal == nullptr) return caller.wants_ledger ? &ledger_ : nullptr;
-  const bool is_named = std::ranges::count(proposal->lives, life) > 0;
-  const bool is_first_word = told_.at(caller.node).ledger_sent != std::pair(life, proposal->generation);
-  return is_named && (caller.wants_ledger || is_first_word) ? &founding_.opening() : nullptr;
-}
-
 std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing& mine) {
   Told& told = told_[router];
   const std::optional<int> peer = peer_at(router);
-  const Duration round_trip = round_trip_to(peer);
   Report report{
       .production = setup_.production, .to = router, .rate = setup_.rate, .heard = callers_.lives_of(router)};
 
   const Ledger* ledger = nullptr;
+  bool has_new_ledger = false;
   for (const Caller* caller : callers_.current()) {
     if (caller->node != router) continue;
-    if (!joined())
-      report.wants_ledger |= applicant_.wants_ledger(*caller) || founding_.wants_ledger(*caller, life_);
-    if (ledger != nullptr || !callers_.is_heard(*caller) || (ledger = ledger_for(*caller)) == nullptr)
-      continue;
-    const std::pair sent(caller->standing.life, ledger->generation);
-    if (std::exchange(told.ledger_sent, sent) == sent && now < told.ledger_due) continue;
-    report.ledger = encode(*ledger);
-    told.ledger_due = now + round_trip;
+    report.wants_ledger |= wants_ledger_of(*caller);
+    if (ledger == nullptr && callers_.is_heard(*caller) && (ledger = ledger_for(*caller)) != nullptr)
+      has_new_ledger = give_ledger(now, *caller, *ledger, report);
   }
 
-  const bool is_behind = peer && needs_catching_up(*peer, now);
-  if (report.ledger.empty() && !is_behind && !(peer && slots_.has_news_for(*peer)) && now < told.report_due &&
+  const bool is_behind = peer && needs_catching_up(*peer, now) &&
+                         (peers_[*peer].next >= slots_.first() || give_ledger_to_peer(now, *peer, report));
+  if (!has_new_ledger && !is_behind && !(peer && slots_.has_news_for(*peer)) && now < told.report_due &&
       !is_news(mine, told.standing, state().changed) && report.heard == told.heard &&
       report.wants_ledger == told.wants_ledger)
     return std::nullopt;
 
+  if (told.parcel) report.label = told.parcel->label;
   if (peer) tell_peer(*peer, now, is_behind, report);
   if (joined() && (!peer || !report.heard.empty() || !is_heard(*peer, now))) {
     report.seats = seats();
@@ -159,7 +144,7 @@ void Member::tell_peer(int peer, MonoTime now, bool is_behind, Report& report) {
   const FrameNumber recent = ledger_.next - setup_.rate.frames_in(round_trip);
   const bool needs_ledger = is_behind && other.next < slots_.first();
   slots_.tell(peer, is_behind && !needs_ledger ? other.next : std::max(other.next, recent), report);
-  if (needs_ledger) report.ledger = encode(ledger_);
+  if (other.parcel) report.label = other.parcel->label;
   if (!is_behind) return;
   other.catch_up_due = now + round_trip;
   other.catch_up_to = ledger_.next;

@@ -15,6 +15,8 @@ constexpr Duration kWaitForClocks = 2s;
 /// A generation whose seats the show's nodes rule out has this long to meet the other, and prevail.
 constexpr Duration kTimeToPrevail = 5s;
 constexpr Duration kThirdDroppedOutAfter = 500ms;
+/// Copying a ledger is so much quicker than encoding it.
+constexpr std::size_t kCopiesPerEncoding = 2;
 
 }  // namespace
 
@@ -56,6 +58,7 @@ void Member::begin_life() {
   is_in_generation_ = false;
   closing_.reset();
   slots_ = Slots(self_, ledger_.next);
+  drop_parcels();
   founding_.forget_try();
   applicant_ = {};
 }
@@ -89,8 +92,13 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   // With no desk to ask or to give an order, a router that never stopped is the witness.
   Conditions witnessed = conditions;
   witnessed.desks.is_whole |= conditions.desks.are_all_silent && callers_.of(last_partner_) != nullptr;
-  const Founding::Outcome outcome =
-      founding_.poll({now, setup_, witnessed, standing(now), ledger_, callers_});
+  const auto take_time_to_copy = [&] {
+    if (!post_.has_time(now)) return false;
+    post_.charge(now, archive_.contents().snapshot.size() / kCopiesPerEncoding);
+    return true;
+  };
+  const Founding::Outcome outcome = founding_.poll(
+      {now, setup_, witnessed, standing(now), ledger_, callers_, post_.is_fetching(now), take_time_to_copy});
   if (const Proposal* proposal = founding_.proposal())
     papers_.number = std::max(papers_.number, proposal->generation.number);
   if (outcome == Founding::Outcome::kWaits) return;
@@ -126,6 +134,7 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
     if (earlier[peer].node == seat.node) peers_[peer].third_hop = earlier[peer].third_hop;
   }
   callers_.forget_ledgers();
+  drop_parcels();
   founding_.finish();
   applicant_ = {};
   starting_since_.reset();

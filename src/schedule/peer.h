@@ -1,6 +1,6 @@
 #pragma once
 
-#include "schedule/report.h"
+#include "schedule/ledger_post.h"
 #include "schedule/timing.h"
 
 namespace framelock::schedule {
@@ -22,6 +22,9 @@ struct Peer {
   /// A ledger or a long log is not sent again before this time, unless the peer has got as far as that tick.
   MonoTime catch_up_due = MonoTime::min();
   FrameNumber catch_up_to = kForever;
+  ParcelPtr parcel;  ///< For it to catch up by.
+  MonoTime parcel_wanted;
+  std::optional<LedgerLabel> label;  ///< From the last report to arrive.
 };
 
 /// What a member has last told one router.
@@ -30,9 +33,11 @@ struct Told {
   std::vector<Life> heard;
   bool wants_ledger = false;
   MonoTime report_due = MonoTime::min();
-  /// The same generation's ledger does not go to the same life again before this time.
+  /// The same generation's ledger is not enclosed for the same life again before this time.
   MonoTime ledger_due = MonoTime::min();
   std::pair<Life, Generation> ledger_sent;
+  ParcelPtr parcel;  ///< Of that ledger, if it is long.
+  MonoTime parcel_wanted;
 };
 
 }  // namespace framelock::schedule

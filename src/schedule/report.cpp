@@ -1,5 +1,7 @@
 #include "schedule/report.h"
 
+#include "catalogue/parts.h"
+
 namespace framelock::schedule {
 
 bool Report::is_valid() const {
@@ -9,7 +11,7 @@ bool Report::is_valid() const {
   const auto is_age = [](Duration age) { return age >= 0ns && age < Duration::max() / 2; };
   if (!std::ranges::all_of(ticks, in_range) || standing.place >= kMembers || standing.life.process == 0 ||
       !is_age(standing.note.age) || (standing.starting && !is_age(standing.starting->point.age)) ||
-      (seats && !is_well_formed(*seats)))
+      (seats && !is_well_formed(*seats)) || (label && label->state.bytes > kMaxFileBytes))
     return false;
   for (const auto& log : logs) {
     FrameNumber end = first_slot;

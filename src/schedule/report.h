@@ -7,6 +7,7 @@
 
 #include "schedule/papers.h"
 #include "schedule/slot_log.h"
+#include "show/file_parts.h"
 
 namespace framelock::schedule {
 
@@ -45,6 +46,8 @@ struct Starting {
   std::vector<Milestone> answered;  ///< As in DesksWord.
   /// It cannot have forgotten anything: its process has been in a generation, or its disk is as that left it.
   bool is_unbroken = false;
+  /// It is fetching a ledger and getting on, or waits its turn to work on one. A start waits for that.
+  bool is_busy_with_ledger = false;
 
   bool operator==(const Starting&) const = default;
 };
@@ -85,6 +88,17 @@ struct StanceRun {
   Buffer batch;  ///< If the stance names it, now and then, until the recipient shows that it has it.
 };
 
+/// Stands for a ledger that is too long for a report. See schedule/ledger_post.h.
+struct LedgerLabel {
+  Generation generation;
+  FrameNumber next = 0;
+  Buffer head;  ///< The encoded ledger, without its state.
+  /// Routers that stopped on different ticks mostly have the same, and so need not fetch it.
+  PartName state;
+
+  bool operator==(const LedgerLabel&) const = default;
+};
+
 /// The body of Topic::kSchedule.
 struct Report {
   Id production{};
@@ -108,6 +122,8 @@ struct Report {
 
   /// The sender's last word: another process has taken its seat, with the very ticket that it holds.
   bool has_met_its_clone = false;
+
+  std::optional<LedgerLabel> label;  ///< In place of `ledger`, and in every report while it can be fetched.
 
   /// Whether every number is in range.
   bool is_valid() const;

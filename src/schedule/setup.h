@@ -6,6 +6,8 @@
 
 namespace framelock::schedule {
 
+struct LedgerCarrier;
+
 /// What a member is told of its process, once.
 struct MemberSetup {
   Id production{};
@@ -20,7 +22,8 @@ struct MemberSetup {
   std::function<const Ledger&(std::span<const Ledger* const>)> choose_migrated;
   /// Whether that choice must wait for an order.
   std::function<bool(std::span<const Ledger* const>)> may_be_mixed;
-  bool is_disk_as_left = false;  ///< As Store::is_as_left.
+  bool is_disk_as_left = false;      ///< As Store::is_as_left.
+  LedgerCarrier* carrier = nullptr;  ///< It must outlive the member.
 
   /// Never 0, which stands for none.
   std::uint64_t draw() const { return std::max<std::uint64_t>(random(), 1); }

@@ -171,8 +171,8 @@ void Slots::for_each_batch(FrameNumber first, const BatchVisitor& visit) const {
   }
 }
 
-void Slots::trim(FrameNumber wanted, FrameNumber next) {
-  for (const SlotLog& log : logs_) wanted = std::max(wanted, log.start_of_last(kMaxCommittedRuns));
+void Slots::trim(FrameNumber wanted, FrameNumber next, std::size_t most_runs) {
+  for (const SlotLog& log : logs_) wanted = std::max(wanted, log.start_of_last(most_runs));
   for (SlotLog& log : logs_) log.forget_before(std::min(wanted, next));
 }
 

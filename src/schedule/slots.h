@@ -11,6 +11,8 @@ namespace framelock::schedule {
 inline constexpr std::size_t kMaxReportedBatchBytes = 1 << 20;
 /// A log keeps this many runs for a peer that is behind. One that is further behind gets the ledger.
 inline constexpr std::size_t kMaxCommittedRuns = 256;
+/// And this many while a peer fetches the ledger, or it might be out of date each time that it has come.
+inline constexpr std::size_t kMaxRunsBesideParcel = 1024;
 /// A router that is behind stops taking in later slots when a log has this many runs.
 inline constexpr std::size_t kMaxLaneRuns = 2048;
 
@@ -59,7 +61,7 @@ class Slots {
   /// The oldest tick that it can still tell.
   FrameNumber first() const { return logs_[0].first(); }
   /// Lets go of committed ticks: those before `wanted`, and more if there are too many.
-  void trim(FrameNumber wanted, FrameNumber next);
+  void trim(FrameNumber wanted, FrameNumber next, std::size_t most_runs = kMaxCommittedRuns);
 
  private:
   bool check_seal(const Slot& slot);

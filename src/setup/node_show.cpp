@@ -11,6 +11,7 @@
 #include "show/address_kind.h"
 #include "show/change.h"
 #include "show/edits.h"
+#include "show/reading_memo.h"
 #include "show/secrets.h"
 #include "show/show_file.h"
 #include "wire/codec.h"
@@ -51,6 +52,11 @@ bool has_its_new_binds(const NodeConfig& was, const NodeConfig& node) {
 
 NodeShow::NodeShow(const std::filesystem::path& file, std::string_view name, Role role,
                    const std::optional<Version>& offered, const NameService& names)
+    : NodeShow(ReadingMemo(), file, name, role, offered, names) {}
+
+NodeShow::NodeShow(const ReadingMemo& /*for_this_call*/, const std::filesystem::path& file,
+                   std::string_view name, Role role, const std::optional<Version>& offered,
+                   const NameService& names)
     : names_(names),
       given_name_(name),
       home_(find_home(file, name, role, offered, names)),
@@ -163,6 +169,7 @@ NodeShow::Step NodeShow::use(ShowPtr next) {
 
 NodeShow::Step NodeShow::take(Version version) {
   if (version.number <= version_.number) return Step::kNone;
+  const ReadingMemo memo;
   const bool is_first = version_.number == 0;
   const bool has_new_file = !is_first && digest_of(version.file) != digest_of(version_.file);
   version_ = std::move(version);

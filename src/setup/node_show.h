@@ -12,6 +12,8 @@
 
 namespace framelock {
 
+class ReadingMemo;
+
 /// The show that one node's process runs: its newest version, with this machine's own settings. It starts on
 /// the version that it saved, and asks nobody. It has no socket or signal: the process tells it what happens.
 class NodeShow {
@@ -83,6 +85,9 @@ class NodeShow {
   std::vector<Alarm> alarms(bool is_late) const;
 
  private:
+  NodeShow(const ReadingMemo& /*for_this_call*/, const std::filesystem::path& file, std::string_view name,
+           Role role, const std::optional<Version>& offered, const NameService& names);
+
   /// If not, it notes why.
   bool can_read(const Version& version);
   ShowPtr with_store_resolved(ShowPtr show);

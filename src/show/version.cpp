@@ -5,6 +5,7 @@
 #include "show/file_parts.h"
 #include "show/kept_defaults.h"
 #include "show/read_failure.h"
+#include "show/reading_memo.h"
 #include "show/reload.h"
 #include "show/setting.h"
 #include "show/show_file.h"
@@ -100,9 +101,22 @@ std::pair<ShowFile, Draft> pack(const std::string& text, const std::filesystem::
   return {std::move(file), std::move(draft)};
 }
 
+/// All that the next file is made from.
+ShowFile without_stills(const ShowFile& file) {
+  return {.text = file.text, .hosts = file.hosts, .pins = file.pins, .show_key = file.show_key};
+}
+
+Show read_text_of(const ShowFile& file, const LocalSettings& local) {
+  const std::string known = file.hosts + local.hosts;
+  const auto read = [&](bool& /*is_repeatable*/) {
+    Hosts hosts = Hosts::as_remembered(no_names, known);
+    return read_draft(file.text, local.origin, &hosts, file.pins, Reading::kInForce).show;
+  };
+  return ReadingMemo::recall<Show>(read, file.text, local.origin.string(), known, file.pins);
+}
+
 Show read_file(const ShowFile& file, ShowId id, std::uint64_t number, const LocalSettings& local) {
-  Hosts hosts = Hosts::as_remembered(no_names, file.hosts + local.hosts);
-  Show show = read_draft(file.text, local.origin, &hosts, file.pins, Reading::kInForce).show;
+  Show show = read_text_of(file, local);
   lay_over(show, local);
   for (auto& [production_id, production] : show.productions) {
     if (const std::uint64_t* added = lookup(file.pins.added, production_id)) production.added = *added;
@@ -181,10 +195,16 @@ ShowFile pack_show(const std::filesystem::path& file, const ShowFile* in_force, 
 ShowFile pack_show_without_stills(const std::filesystem::path& file, const ShowFile* in_force,
                                   const NameService& names) {
   const HostTable known = read_host_table(in_force != nullptr ? in_force->hosts : "");
-  const auto ask_if_new = [&](const std::string& name) {
-    return known.contains(name) ? std::nullopt : names(name);
+  const std::string text = read_text_file(file);
+  const auto read = [&](bool& is_repeatable) {
+    const auto ask_if_new = [&](const std::string& name) {
+      is_repeatable &= known.contains(name);
+      return known.contains(name) ? std::nullopt : names(name);
+    };
+    return pack(text, file, in_force, ask_if_new, Reading::kInForce).first;
   };
-  return pack(read_text_file(file), file, in_force, ask_if_new, Reading::kInForce).first;
+  const ShowFile before = in_force != nullptr ? without_stills(*in_force) : ShowFile{};
+  return ReadingMemo::recall<ShowFile>(read, text, file.string(), before);
 }
 
 ShowFile pack_show_text(const std::string& text, const ShowFile* in_force) {
@@ -216,7 +236,7 @@ std::set<Path> paths_in_block(const ShowFile& file, const std::filesystem::path&
 }
 
 std::optional<std::string> why_unreadable(const ShowFile& file, const std::filesystem::path& origin) try {
-  read_in_force(file, origin);
+  read_text_of(file, {origin});
   return std::nullopt;
 } catch (const std::exception& error) {
   return error.what();

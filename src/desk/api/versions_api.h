@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalogue/parts.h"
 #include "desk/api/engineer_api.h"
 
 namespace framelock {
@@ -11,8 +12,8 @@ class VersionsApi {
   VersionsApi(ApiContext& context, Node& desk, EngineerApi::Render render)
       : context_(context), desk_(desk), render_(std::move(render)) {}
 
-  /// Of a request's body, for one who may post a file.
-  static constexpr std::size_t kMaxBodyBytes = 64 << 20;
+  /// Of a request's body, for one who may post a file. It has room for any that the catalogue takes.
+  static constexpr std::size_t kMaxBodyBytes = kMaxFileBytes + (1 << 20);
   static bool may_post(const Grant& grant) { return grant.supervisor && grant.sees_all(); }
 
   void get(const Grant& grant, const http::Reply& reply);

@@ -6,9 +6,10 @@
 
 namespace framelock {
 
-CatalogueKeeper::CatalogueKeeper(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now)
+CatalogueKeeper::CatalogueKeeper(Node& node, schedule::Store& store, schedule::LedgerCarrier& carrier,
+                                 const AsRunLog& log, MonoTime now)
     : node_(node),
-      member_(node, store, log, now, [this] { return entries(); }),
+      member_(node, store, carrier, log, now, [this] { return entries(); }),
       candidates_(node, store, now) {}
 
 bool CatalogueKeeper::is_current(MonoTime now) const {

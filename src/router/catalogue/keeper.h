@@ -12,7 +12,8 @@ namespace framelock {
 /// has committed the node's own, from where it spreads.
 class CatalogueKeeper {
  public:
-  CatalogueKeeper(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now);
+  CatalogueKeeper(Node& node, schedule::Store& store, schedule::LedgerCarrier& carrier, const AsRunLog& log,
+                  MonoTime now);
 
   CatalogueMember& member() { return member_; }
   void on_request(MonoTime now, Id from, const ApplyRequest& request);

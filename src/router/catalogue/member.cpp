@@ -14,13 +14,13 @@ constexpr Duration kAlarmAfter = 5s;
 
 }  // namespace
 
-CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now,
-                                 Entries entries)
+CatalogueMember::CatalogueMember(Node& node, schedule::Store& store, schedule::LedgerCarrier& carrier,
+                                 const AsRunLog& log, MonoTime now, Entries entries)
     : node_(node),
       records_(store),
       log_(log),
       entries_(std::move(entries)),
-      member_(setup_of_member(node, store, catalogue::kId, catalogue::kRate,
+      member_(setup_of_member(node, store, carrier, catalogue::kId, catalogue::kRate,
                               [this](FrameNumber tick) { return batch_for(tick); }),
               store.load(catalogue::kId)),
       saver_(store, node.host().port(kControlThread)),

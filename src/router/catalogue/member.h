@@ -15,7 +15,8 @@ class CatalogueMember {
 
   /// `entries` gives what this router has for the catalogue. It is asked again once those have had their
   /// chance.
-  CatalogueMember(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now, Entries entries);
+  CatalogueMember(Node& node, schedule::Store& store, schedule::LedgerCarrier& carrier, const AsRunLog& log,
+                  MonoTime now, Entries entries);
 
   void on_show(MonoTime now);
   Usher& usher() { return usher_; }

@@ -7,6 +7,7 @@
 #include "node/seatings.h"
 #include "router/production/uses.h"
 #include "router/router_plan.h"
+#include "schedule/followers.h"
 
 namespace framelock {
 namespace {
@@ -57,14 +58,15 @@ std::string explain(schedule::Doubt doubt) {
 
 }  // namespace
 
-ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log,
-                                   MonoTime now, Id production)
+ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store,
+                                   schedule::LedgerCarrier& carrier, AsRunLog& log, MonoTime now,
+                                   Id production)
     : node_(node),
       outlook_(outlook),
       id_(production),
       began_(now),
       added_(node.show().productions.at(production).added),
-      member_(setup_of_member(node, store, production, node.show().rate,
+      member_(setup_of_member(node, store, carrier, production, node.show().rate,
                               [this](FrameNumber tick) { return batch_for(tick); }),
               load_schedule(store, node.show().productions.at(production))),
       store_(store),
@@ -262,6 +264,7 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
     batch.follows_another_log =
         usher_.is_seated() && log_.follows_another_log(id_) && !member_.state().log.follows_another_log;
     batch.is_for_tidying = needs_tidying(member_.state(), tick);
+    batch.copies_near_bookings = lacks_near_bookings(member_.state(), tick);
     usher_.offer(batch);
     if (!batch.empty()) settings_offered_ = tick;
   }

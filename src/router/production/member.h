@@ -17,8 +17,8 @@ namespace framelock {
 /// Joins one production's Member to the router's links, disk, clock and media.
 class ProductionMember {
  public:
-  ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log, MonoTime now,
-                   Id production);
+  ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store,
+                   schedule::LedgerCarrier& carrier, AsRunLog& log, MonoTime now, Id production);
 
   /// As in Production.
   std::uint64_t added() const { return added_; }

@@ -71,10 +71,18 @@ ProcessPtr Cluster::start(int member, Disk disk) {
   process->host_clock_error =
       std::chrono::round<Duration>(setup_.host_clock_error.value_or(0s) * (2 * chance_.share() - 1));
   const auto batch = [this, self = process.get()](FrameNumber tick) { return batch_for(*self, tick); };
+  const auto fetch = [self = process.get()](MonoTime now, Id source, const PartName& part) {
+    auto begun =
+        std::make_shared<PartFetch>(PartFetch{.source = source, .pieces = {{{part}}}, .progressed = now});
+    self->fetches.push_back(begun);
+    return begun;
+  };
+  if (setup_.are_ledgers_long) process->carrier.emplace(LedgerCarrier{process->shelf, fetch, 0});
   process->logic.emplace(MemberSetup{.node = node_of(member),
                                      .rate = setup_.rate,
                                      .random = [this] { return chance_.below(UINT64_MAX); },
-                                     .batch_for = batch},
+                                     .batch_for = batch,
+                                     .carrier = process->carrier ? &*process->carrier : nullptr},
                          *process->disk);
   process->life = process->logic->life();
   process->knowledge = knowledge_of(process->disk);
@@ -166,7 +174,24 @@ bool Cluster::is_challenged(int member) const {
   });
 }
 
+/// A part comes beside the next packet from that router, if one of its processes still has it.
+void Cluster::bring_parts(int source, Process& process) {
+  std::erase_if(process.fetches, [&](const std::weak_ptr<PartFetch>& each) {
+    const auto fetch = each.lock();
+    if (!fetch || fetch->source != node_of(source)) return !fetch;
+    const PartName name = fetch->pieces.front().request.part;
+    for (const ProcessPtr& sender : processes_) {
+      const PartBytes part = sender->member == source ? sender->shelf.find(name) : nullptr;
+      if (!part) continue;
+      fetch->held[name] = std::make_shared<const Buffer>(*part);
+      fetch->pieces.clear();
+    }
+    return fetch->is_done();
+  });
+}
+
 void Cluster::deliver(const Packet& packet, Process& process) {
+  bring_parts(packet.from, process);
   const Report report = decode<Report>(packet.bytes).value();
   process.logic->receive(now_, node_of(packet.from), report);
   const Ledger& ledger = process.logic->ledger();

@@ -37,6 +37,9 @@ struct Process {
 
   int member = 0;
   Disk disk;
+  Shelf shelf;
+  std::optional<LedgerCarrier> carrier;
+  std::vector<std::weak_ptr<PartFetch>> fetches;
   std::optional<Member> logic;
   bool alive = true;
   Duration clock_error{};
@@ -73,6 +76,7 @@ struct ClusterSetup {
   std::optional<Duration> host_clock_error;  ///< At most. Without it, hosts have no idea of the time.
   int routers = kMembers;                    ///< Those past the first three have no seat at first.
   bool desk_remembers = false;               ///< Otherwise the routers have only their disks to go by.
+  bool are_ledgers_long = false;             ///< None is enclosed in a report, and each is fetched.
 };
 
 struct Press {
@@ -153,6 +157,7 @@ class Cluster {
 
  private:
   CommandBatch batch_for(Process& process, FrameNumber tick) const;
+  void bring_parts(int source, Process& process);
   void tend_era(Process& process);
   Knowledge& knowledge_of(const Disk& disk);
   void judge_proposal(const Proposal& proposal);

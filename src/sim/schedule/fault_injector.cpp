@@ -8,6 +8,7 @@ namespace {
 void lose_ledger(Packet& packet) {
   Report report = decode<Report>(packet.bytes).value();
   report.ledger.clear();
+  report.label.reset();
   packet.bytes = encode(report);
 }
 

@@ -43,7 +43,7 @@ struct Mix {
 template <class Injector>
 class Storm {
  public:
-  explicit Storm(std::uint64_t seed) : chance_(seed) {}
+  explicit Storm(std::uint64_t seed) : are_ledgers_long_(seed % 4 == 0), chance_(seed) {}
 
   RunCounts run() {
     // Most of what can go wrong needs a generation to go wrong in.
@@ -122,13 +122,15 @@ class Storm {
     }
   }
 
+  bool are_ledgers_long_;
   Chance chance_;
   Mix mix_{chance_};
   Cluster cluster_{{.rate = mix_.rate,
                     .hops = {mix_.hop, mix_.hop, mix_.hop},
                     .clocks_mostly_true = mix_.wrong_clocks <= 1,
                     .host_clock_error = mix_.host_clock_error,
-                    .routers = Injector::kRouters},
+                    .routers = Injector::kRouters,
+                    .are_ledgers_long = are_ledgers_long_},
                    chance_};
   Injector injector_{cluster_, chance_, mix_.restarts_replaced};
   std::vector<ProcessPtr> awake_;
