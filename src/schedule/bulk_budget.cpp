@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/beat.h"
+
 namespace framelock::schedule {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr Duration kTimePerPlace = 1ms;
 
 bool BulkBudget::admits(MonoTime now, Place& place) {
   while (!queue_.empty() && queue_.front().expired()) queue_.pop_front();
-  if (now >= free_at_ && (queue_.empty() || queue_.front().lock() == place)) {
+  if (is_free(now) && (queue_.empty() || queue_.front().lock() == place)) {
     place.reset();
     return true;
   }
@@ -30,6 +32,11 @@ MonoTime BulkBudget::time_to_ask(MonoTime now, const Place& place) const {
 
 void BulkBudget::charge(MonoTime now, std::size_t bytes) {
   free_at_ = std::max(free_at_, now - kMostSavedUp) + kTimePerByte * static_cast<Duration::rep>(bytes);
+}
+
+MonoTime next_chore(MonoTime now, Duration period, Id schedule) {
+  const Duration phase = Duration(static_cast<std::uint32_t>(schedule)) % period;
+  return beat_after(now - phase, period) + phase;
 }
 
 }  // namespace framelock::schedule

@@ -3,6 +3,28 @@
 #include "wire/codec.h"
 
 namespace framelock::schedule {
+namespace {
+
+constexpr std::size_t kMostUnpacedBytes = 8 << 10;
+
+}  // namespace
+
+std::size_t weight_of(const ScheduleState& state) {
+  constexpr std::size_t kCutBytes = 100;
+  constexpr std::size_t kAnswerBytes = 50;
+  std::size_t bytes = state.answers.size() * kAnswerBytes;
+  for (const auto& [id, output] : state.outputs) bytes += output.cuts.size() * kCutBytes;
+  return bytes;
+}
+
+bool LedgerPost::has_time_to_change(MonoTime now, const ScheduleState& state) const {
+  return carrier_ == nullptr || carrier_->changes.is_free(now) || weight_of(state) <= kMostUnpacedBytes;
+}
+
+void LedgerPost::charge_change(MonoTime now, const ScheduleState& state) {
+  if (const std::size_t bytes = weight_of(state); carrier_ != nullptr && bytes > kMostUnpacedBytes)
+    carrier_->changes.charge(now, bytes);
+}
 
 bool LedgerPost::has_time(MonoTime now) {
   has_asked_ = true;

@@ -15,6 +15,9 @@ struct LedgerCarrier {
   std::function<std::shared_ptr<const PartFetch>(MonoTime now, Id source, const PartName& part)> fetch;
   std::size_t most_enclosed_bytes = 8 << 10;
   BulkBudget budget{};
+  /// A tick that changes a state reads all of it. So routers' own entries, which one event may call for in
+  /// every schedule, are spread over ticks.
+  BulkBudget changes{};
 };
 
 /// A long ledger, which can be fetched for as long as this is held.
@@ -23,6 +26,9 @@ struct Parcel {
   PartBytes state;
 };
 using ParcelPtr = std::shared_ptr<const Parcel>;
+
+/// About the size of its encoding, found without reading it all.
+std::size_t weight_of(const ScheduleState& state);
 
 /// One member's side of it.
 class LedgerPost {
@@ -43,6 +49,10 @@ class LedgerPost {
   void charge(MonoTime now, std::size_t bytes);
   /// Returns when to ask again.
   MonoTime end_turn(MonoTime now);
+
+  /// Whether this router may now put an entry of its own in a slot. A short state never waits.
+  bool has_time_to_change(MonoTime now, const ScheduleState& state) const;
+  void charge_change(MonoTime now, const ScheduleState& state);
 
   /// Encloses a short ledger in the report, and gives null.
   ParcelPtr pack(MonoTime now, const Ledger& ledger, Report& report);

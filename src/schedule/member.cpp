@@ -201,7 +201,7 @@ Effects Member::take_turn(MonoTime now, const Conditions& conditions) {
     if (!awaits_founders_disks()) effects.wake = vote(now, conditions);
     if (replaced_ || stopped_) return last_words(now);
     if (now >= next_memory_check_ || archive_.is_snapshot_due()) {
-      next_memory_check_ = now + kCheckMemoryEvery;
+      next_memory_check_ = next_chore(now, kCheckMemoryEvery, setup_.production);
       check_memory();
     }
     if (has_bad_memory()) return effects;

@@ -131,6 +131,8 @@ class Member {
   Duration time_to_tell(int member) const;
   /// When the ways to both its peers were last in trouble, which points to its own machine or hub.
   MonoTime troubled_at() const { return troubled_at_; }
+  /// Whether `batch_for` may give entries that no operator waits for. If not, they wait for a later tick.
+  bool has_time_to_change(MonoTime now) const { return post_.has_time_to_change(now, state()); }
   const HopBudget& hops() const { return hops_; }
   /// Calls `visit(tick, batch)` for each batch that it has heard of and whose tick is not committed.
   void for_each_uncommitted_batch(const Slots::BatchVisitor& visit) const {

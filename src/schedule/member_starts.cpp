@@ -94,7 +94,7 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   witnessed.desks.is_whole |= conditions.desks.are_all_silent && callers_.of(last_partner_) != nullptr;
   const auto take_time_to_copy = [&] {
     if (!post_.has_time(now)) return false;
-    post_.charge(now, archive_.contents().snapshot.size() / kCopiesPerEncoding);
+    post_.charge(now, weight_of(state()) / kCopiesPerEncoding);
     return true;
   };
   const Founding::Outcome outcome = founding_.poll(

@@ -74,7 +74,8 @@ void Member::close(MonoTime now, FrameNumber closing, const Conditions& conditio
   if (voting_range().contains(closing) && on_time && is_open &&
       closing - ledger_.next <= conditions.rate.frames_in(kMaxBacklog)) {
     CommandBatch batch = setup_.batch_for(closing);
-    batch.seats.claim = next_claim(now);
+    if (has_time_to_change(now)) batch.seats.claim = next_claim(now);
+    if (!batch.empty() && batch.commands.empty()) post_.charge_change(now, state());
     if (batch.seats.claim) claim_offered_ = closing;
     if (!batch.empty()) slots_.close({closing, closing}, bytes_of(batch));
   }

@@ -1,4 +1,5 @@
 // Schedules at their limits, on routers that pay for each byte that they encode or decode.
+#include "schedule/ledger.h"
 #include "whole_show/changes.h"
 
 namespace framelock::sim {

@@ -258,7 +258,8 @@ bool ProductionMember::on_time(MonoTime now) const {
 
 CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   CommandBatch batch;
-  if (settings_offered_ <= member_.committed()) {
+  const bool has_time = member_.has_time_to_change(now_);
+  if (has_time && settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
     batch.follows_another_log =
@@ -268,7 +269,7 @@ CommandBatch ProductionMember::batch_for(FrameNumber tick) {
     usher_.offer(batch);
     if (!batch.empty()) settings_offered_ = tick;
   }
-  adopter_.offer(now_, lead(), leaving(now_), tick, batch);
+  if (has_time) adopter_.offer(now_, lead(), leaving(now_), tick, batch);
   if (batch.adopt) {
     const auto sounds = log_.sounds_of(*production_, member_.state());
     for (const auto& [id, shape] : batch.adopt->outputs) batch.adopt->sounds[id] = sounds.at(id);

@@ -1,5 +1,7 @@
 #include "router/production/watchers.h"
 
+#include "schedule/bulk_budget.h"
+
 namespace framelock {
 namespace {
 
@@ -28,7 +30,7 @@ void Watchers::tell(MonoTime now, const ScheduleState& state, FrameNumber commit
     // No heartbeat may vouch for a view that is out of date.
     if (now < next_change_) return;
     const bool is_thorough = now >= next_look_;
-    if (is_thorough) next_look_ = now + kLookEvery;
+    if (is_thorough) next_look_ = schedule::next_chore(now, kLookEvery, production_);
     const std::uint64_t before = told_.digest();
     const ViewChange whole = told_.change_to(state, is_thorough);
     change = told_.shortened(whole, state);
