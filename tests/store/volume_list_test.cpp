@@ -35,7 +35,7 @@ TEST(VolumeList, FindsAProductionsVolumesAsTheyAreLearntSavedAndForgotten) {
   EXPECT_EQ(ids_of(VolumeList(records), "away"), std::vector{other});
 
   Show show;
-  show.as_run_life = 30 * 24h;
+  show.as_run_life = std::chrono::days(30);
   list.forget_old(show, now, {});
   EXPECT_EQ(ids_of(list, "home"), (std::vector{old, live}));
   EXPECT_TRUE(list.of("away").empty());

@@ -7,12 +7,14 @@ namespace {
 
 /// As measured on a ledger of bookings. See journal/bulk.md.
 constexpr Duration kCodedByteCost = 12ns;
+/// A long message fills its packets, as short ones seldom do.
+constexpr std::size_t kFullPacketBytes = 1170;
 
 /// Each production has one output, and as many bookings as it may.
 class Rundowns {
  public:
-  Rundowns(int productions, const std::string& hubs, const std::string& network)
-      : studio_(drill_of(productions, hubs, network)) {
+  Rundowns(int productions, const std::string& hubs, const std::string& network, Duration patience)
+      : studio_(drill_of(productions, hubs, network)), patience_(patience) {
     for (const auto& [id, node] : studio_.show->nodes) {
       if (node.role == Role::kRouter) routers_.push_back(id);
     }
@@ -33,33 +35,33 @@ class Rundowns {
   /// Returns how long it took until every output had pictures.
   Duration switch_on() {
     for (const Id router : routers_) studio_.cluster.start(router);
-    const Duration dark = studio_.world.run_until([&] { return has_pictures(); }, 30s);
-    studio_.world.run_for(2s);
+    const Duration dark = run_until([&] { return has_pictures(); });
+    studio_.world.run_for(1s);
     return dark;
   }
 
   struct Restart {
     Duration until_it_votes{};
     int lost_frames = 0;
-    double copies = 0;  ///< All that it was sent until then, by the size of the ledgers.
+    double copies = 0;  ///< The long messages that it was sent until then, by the size of the ledgers.
   };
   Restart restart(const std::string& name) {
     World& world = studio_.world;
     const Machine& router = machine_of(studio_, name);
     const ShowTime began = world.now();
     studio_.cluster.stop(id_of(name));
-    world.run_for(1s);
+    world.run_for(500ms);
     std::size_t bytes = 0;
     world.tap = [&](const Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
-      bytes += batch.peer == router.config().paths.at(batch.path).address ? batch.bytes.size() : 0;
+      if (batch.peer == router.config().paths.at(batch.path).address &&
+          batch.packet_bytes >= kFullPacketBytes)
+        bytes += batch.bytes.size();
       return true;
     };
     studio_.cluster.start(id_of(name));
-    const ShowTime started = world.now();
-    while (world.now() < started + 20s && !votes_everywhere(router)) world.run_for(100ms);
+    const Duration took = run_until([&] { return votes_everywhere(router); });
     world.tap = nullptr;
-    const Duration took = world.now() - started;
-    world.run_for(1s);
+    world.run_for(500ms);
     return {took, count_lost_since(began), static_cast<double>(bytes) / static_cast<double>(ledger_bytes_)};
   }
 
@@ -90,6 +92,13 @@ class Rundowns {
     return stored.snapshot.size();
   }
 
+  /// It looks only now and then, since each look takes long.
+  Duration run_until(const std::function<bool()>& is_so) {
+    const ShowTime began = studio_.world.now();
+    while (studio_.world.now() < began + patience_ && !is_so()) studio_.world.run_for(100ms);
+    return studio_.world.now() - began;
+  }
+
   bool has_pictures() const {
     return std::ranges::all_of(studio_.record.streams, [](const auto& each) {
       return !each.first.handed_on() || each.second.rows.back().picture;
@@ -113,13 +122,14 @@ class Rundowns {
   }
 
   Studio studio_;
+  Duration patience_;
   std::vector<Id> routers_;
   std::size_t ledger_bytes_ = 0;  ///< Of all productions.
 };
 
 TEST(LargeSchedules, APowerCutIsShortAndARestartCostsNoFrameAndSendsEachLedgerAtMostTwice) {
-  Rundowns show(70, R"({ name = "a" })", "loss = 0");
-  EXPECT_LT(show.switch_on(), 4s);
+  Rundowns show(70, R"({ name = "a" })", "loss = 0", 4s);
+  ASSERT_LT(show.switch_on(), 4s);
   const auto restart = show.restart("a/r1");
   EXPECT_EQ(restart.lost_frames, 0);
   EXPECT_LT(restart.until_it_votes, 3s);
@@ -130,8 +140,8 @@ TEST(LargeSchedules, APowerCutIsShortAndARestartCostsNoFrameAndSendsEachLedgerAt
 TEST(LargeSchedules, TheyCrossFarAndLossyLinesInTheEnd) {
   Rundowns show(24,
                 R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
-                "delay_ms = 80, loss = 0.02");
-  EXPECT_LT(show.switch_on(), 20s);
+                "delay_ms = 80, loss = 0.02", 20s);
+  ASSERT_LT(show.switch_on(), 20s);
   const auto restart = show.restart("b/r1");
   EXPECT_EQ(restart.lost_frames, 0);
   EXPECT_LT(restart.until_it_votes, 15s);

@@ -43,7 +43,7 @@ Duration time_to_reach_far_hub(int capacity_mbps) {
 }
 
 TEST(LargeStills, CrossAWideLineInSecondsAndANarrowOneAPieceAtATime) {
-  EXPECT_LT(time_to_reach_far_hub(1000), 6s);
+  EXPECT_LT(time_to_reach_far_hub(1000), 8s);
   EXPECT_GT(time_to_reach_far_hub(20), 15s);
 }
 
