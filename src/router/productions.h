@@ -9,6 +9,7 @@
 #include "router/production/vote_rounds.h"
 #include "router/router_plan.h"
 #include "router/seat_calls.h"
+#include "schedule/ledger_post.h"
 #include "schedule/store.h"
 
 namespace framelock {
@@ -64,6 +65,7 @@ class Productions {
   Node& node_;
   CameraOutlook& outlook_;
   schedule::Store& store_;
+  schedule::LedgerCarrier carrier_;
   AsRunLog as_run_;
   SeatCalls calls_{node_};
   VoteRounds votes_{node_};

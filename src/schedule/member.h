@@ -131,6 +131,8 @@ class Member {
   Duration time_to_tell(int member) const;
   /// When the ways to both its peers were last in trouble, which points to its own machine or hub.
   MonoTime troubled_at() const { return troubled_at_; }
+  /// Whether `batch_for` may give entries that no operator waits for. If not, they wait for a later tick.
+  bool has_time_to_change(MonoTime now) const { return post_.has_time_to_change(now, state()); }
   const HopBudget& hops() const { return hops_; }
   /// Calls `visit(tick, batch)` for each batch that it has heard of and whose tick is not committed.
   void for_each_uncommitted_batch(const Slots::BatchVisitor& visit) const {
@@ -200,11 +202,25 @@ class Member {
   void send_reports(MonoTime now, const Conditions& conditions, Effects& effects);
   Effects last_words(MonoTime now) const;
   std::optional<Report> report_to(Id router, MonoTime now, const Standing& mine);
-  const Ledger* ledger_for(const Caller& caller) const;
   bool needs_catching_up(int peer, MonoTime now) const;
   void tell_peer(int peer, MonoTime now, bool is_behind, Report& report);
   Duration round_trip_to(std::optional<int> peer) const;
   std::optional<int> peer_at(Id router) const;
+
+  // member_ledgers.cpp
+  const Ledger* ledger_for(const Caller& caller) const;
+  /// Returns whether that is news.
+  bool give_ledger(MonoTime now, const Caller& caller, const Ledger& ledger, Report& report);
+  /// False if it must wait its turn.
+  bool give_ledger_to_peer(MonoTime now, int peer, Report& report);
+  ParcelPtr pack(MonoTime now, const Ledger& ledger, Report& report);
+  void drop_old_parcels(MonoTime now);
+  void drop_parcels();
+  bool has_parcels() const;
+  bool wants_ledger_of(const Caller& caller) const;
+  std::vector<LedgerPost::Wanted> labels_wanted(MonoTime now) const;
+  void collect_ledger(MonoTime now);
+  void catch_up(MonoTime now, Ledger ahead);
 
   MemberSetup setup_;
   bool found_damage_;
@@ -215,6 +231,7 @@ class Member {
   Life life_;
   Callers callers_;
   std::map<Id, Told> told_;
+  LedgerPost post_{setup_.carrier};
   std::uint64_t serial_ = 0;
   std::optional<FrameNumber> closing_;  ///< As in Standing.
   HopBudget hops_;

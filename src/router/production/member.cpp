@@ -8,6 +8,7 @@
 #include "router/production/uses.h"
 #include "router/router_plan.h"
 #include "schedule/cold_start.h"
+#include "schedule/followers.h"
 
 namespace framelock {
 namespace {
@@ -58,14 +59,15 @@ std::string explain(schedule::Doubt doubt) {
 
 }  // namespace
 
-ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log,
-                                   MonoTime now, Id production)
+ProductionMember::ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store,
+                                   schedule::LedgerCarrier& carrier, AsRunLog& log, MonoTime now,
+                                   Id production)
     : node_(node),
       outlook_(outlook),
       id_(production),
       began_(now),
       added_(node.show().productions.at(production).added),
-      member_(setup_of_member(node, store, production, node.show().rate,
+      member_(setup_of_member(node, store, carrier, production, node.show().rate,
                               [this](FrameNumber tick) { return batch_for(tick); }),
               load_schedule(store, node.show().productions.at(production))),
       store_(store),
@@ -276,16 +278,18 @@ bool ProductionMember::on_time(MonoTime now) const {
 
 CommandBatch ProductionMember::batch_for(FrameNumber tick) {
   CommandBatch batch;
-  if (settings_offered_ <= member_.committed()) {
+  const bool has_time = member_.has_time_to_change(now_);
+  if (has_time && settings_offered_ <= member_.committed()) {
     batch.lead = better_lead();
     batch.holders = leasing_.changes_of_holders(now_);
     batch.follows_another_log =
         usher_.is_seated() && log_.follows_another_log(id_) && !member_.state().log.follows_another_log;
     batch.is_for_tidying = needs_tidying(member_.state(), tick);
+    batch.copies_near_bookings = lacks_near_bookings(member_.state(), tick);
     usher_.offer(batch);
     if (!batch.empty()) settings_offered_ = tick;
   }
-  adopter_.offer(now_, lead(), leaving(now_), tick, batch);
+  if (has_time) adopter_.offer(now_, lead(), leaving(now_), tick, batch);
   if (batch.adopt) {
     const auto sounds = log_.sounds_of(*production_, member_.state());
     for (const auto& [id, shape] : batch.adopt->outputs) batch.adopt->sounds[id] = sounds.at(id);

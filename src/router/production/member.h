@@ -16,8 +16,8 @@ namespace framelock {
 /// Joins one production's Member to the router's links, disk, clock and media.
 class ProductionMember {
  public:
-  ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store, AsRunLog& log, MonoTime now,
-                   Id production);
+  ProductionMember(Node& node, CameraOutlook& outlook, schedule::Store& store,
+                   schedule::LedgerCarrier& carrier, AsRunLog& log, MonoTime now, Id production);
 
   /// As in Production.
   std::uint64_t added() const { return added_; }
@@ -52,6 +52,7 @@ class ProductionMember {
   /// A slot that it closes gets no further command once it holds `slot_bytes`.
   void poll(MonoTime now, std::size_t slot_bytes);
   std::optional<Adopted> adopted() const { return adopter_.adopted(); }
+  bool is_held_up_by_version(MonoTime now) const { return adopter_.is_held_up(now); }
   void add_status(MonoTime now, Status& status) const;
 
   bool has_commands() const { return !commands_.empty(); }
