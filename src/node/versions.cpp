@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kAskAgainAfter = 300ms;
 /// Putting a version together shows no progress. The largest takes well under this.
 constexpr Duration kLongestReading = 15s;
+/// Each word costs a probe to every peer, and nobody gives up this soon.
+constexpr Duration kNotWorthTelling = 500ms;
 
 }  // namespace
 
@@ -72,8 +74,10 @@ void Versions::offer(MonoTime now, const VersionListing& listing, Parts parts) {
 }
 
 bool Versions::is_taking_newer(MonoTime now) const {
-  return (copying_ && !copying_->fetch->has_stalled(now) && copying_->fetch->progressed > copying_->began) ||
-         (unpublished_ && now < taken_at_ + kLongestReading && refusal_->get()->empty());
+  const bool is_fetching = copying_ && !copying_->fetch->has_stalled(now) &&
+                           copying_->fetch->progressed > copying_->began + kNotWorthTelling;
+  return is_fetching || (unpublished_ && now > taken_at_ + kNotWorthTelling &&
+                         now < taken_at_ + kLongestReading && refusal_->get()->empty());
 }
 
 bool Versions::on_message(MonoTime now, const Message& message) {

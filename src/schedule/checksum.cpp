@@ -93,8 +93,10 @@ std::uint32_t checksum_of(const ScheduleState& state) {
 void sweep_past(ScheduleState& state, FrameNumber tick) {
   PastHash& past = state.past;
   for (const auto& [id, output] : state.outputs) {
-    if (state.changed < tick)
-      fold_range(past.hash, cut_in_force(output.cuts, state.changed), cut_in_force(output.cuts, tick));
+    if (state.changed >= tick) break;
+    // The last of these may be ended by a take of this very tick.
+    fold_range(past.hash, cut_in_force(output.cuts, state.changed),
+               std::next(cut_in_force(output.cuts, tick)));
   }
   const auto read_entry = [&](const auto& entry) {
     fold(past.hash, entry);
