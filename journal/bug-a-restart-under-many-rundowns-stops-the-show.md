@@ -13,8 +13,8 @@ The outputs of a salvo now share one record of it. No command is refused for tha
 
 That moved the sweep of the past to other outputs in other ticks, and a test of the checksum failed. It had passed by luck: a cut that was ended by a take of the very next tick never went into the running hash. It does now.
 
-**Tests.** `LargeSchedules.*` charges time for each byte that is encoded or decoded. Its mutants are `ledgers-go-whole-in-reports`, which is the old code, `all-ledgers-are-encoded-in-one-turn`
-and `a-start-does-not-wait-for-its-opening`. `LastCommands.*` and `BulkBudget.*`. One run in four of `schedule_sim storm` and `moves` fetches every ledger.
+**Tests.** `LargeSchedules.*` charges time for each byte that is encoded or decoded. Its mutants are `ledgers-go-whole-in-reports`, which is the old code, and `all-ledgers-are-encoded-in-one-turn`.
+`SlowLedgers.*`, with `a-start-does-not-wait-for-its-opening`, found that a founder could make a rival proposal in the one turn before it began to fetch the opening. `LastCommands.*` and `BulkBudget.*`. One run in four of `schedule_sim storm` and `moves` fetches every ledger.
 
 **Cost.** A ledger of over 8 KiB takes one more round trip, and one for each 128 KiB on a lossy line. With many large schedules, a new version or lead
 reaches about two of them in each tick. The wire's and the store's formats change. What 6.0.0 stored is regrouped as it is read.

@@ -115,6 +115,7 @@ std::optional<Report> Member::report_to(Id router, MonoTime now, const Standing&
   }
   report.serial = ++serial_;
   report.standing = told.standing = mine;
+  if (mine.starting && post_.is_waiting_for_time()) report.standing.starting->is_busy_with_ledger = true;
   told.heard = report.heard;
   told.wants_ledger = report.wants_ledger;
   told.report_due = now + setup_.rate.period() + kGiveUpAfter;

@@ -99,13 +99,14 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   Conditions witnessed = conditions;
   if (const Caller* partner = callers_.of(last_partner_))
     witnessed.desks.is_whole |= may_stand_in_for_desks(conditions.desks, partner->standing);
+  const bool is_fetching = post_.has_fetch() ? post_.is_fetching(now) : !labels_wanted(now).empty();
   const auto take_time_to_copy = [&] {
     if (!post_.has_time(now)) return false;
     post_.charge(now, weight_of(state()) / kCopiesPerEncoding);
     return true;
   };
   const Founding::Outcome outcome = founding_.poll(
-      {now, setup_, witnessed, standing(now), ledger_, callers_, post_.is_fetching(now), take_time_to_copy});
+      {now, setup_, witnessed, standing(now), ledger_, callers_, is_fetching, take_time_to_copy});
   if (const Proposal* proposal = founding_.proposal())
     papers_.number = std::max(papers_.number, proposal->generation.number);
   if (outcome == Founding::Outcome::kWaits) return;

@@ -136,7 +136,6 @@ TEST(LargeSchedules, APowerCutIsShortAndARestartCostsNoFrameAndSendsEachLedgerAt
   EXPECT_LT(restart.copies, 2);
 }
 
-// The ledgers take longer to cross than a try at a start would last by itself.
 TEST(LargeSchedules, TheyCrossFarAndLossyLinesInTheEnd) {
   Rundowns show(24,
                 R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",

@@ -34,7 +34,7 @@ std::shared_ptr<std::optional<ApplyAnswer>> begin_apply_with_still(Studio& studi
 const std::string kRouterInEach =
     R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })";
 const std::string kHomeInEach =
-    R"({ name = "home", outputs = 1, hub = "a", deliver = ["a"], delay_ms = 500, routers = ["a/r1", "c/r1", "b/r1"] })";
+    R"({ name = "home", outputs = 6, hub = "a", deliver = ["a"], delay_ms = 500, routers = ["a/r1", "c/r1", "b/r1"] })";
 
 Duration time_to_reach_far_hub(int capacity_mbps) {
   Studio studio(with_far_hub(kRouterInEach, kHomeInEach, capacity_mbps));
@@ -56,8 +56,14 @@ TEST(LargeStills, AProductionWaitsForAReplicaThatIsStillFetching) {
   studio.world.run_for(6s);
   ASSERT_EQ(version_at(studio, "c/r1"), 1) << "The race was not met.";
   stop(studio, {"a/r1"});
+  studio.world.run_for(2s);
   EXPECT_THAT(await(studio, answer).frames, testing::Contains(testing::Key(kHome)));
-  EXPECT_EQ(repeats_from(studio, first), 0);
+  int on_both = 0;
+  for (const auto& [id, output] : studio.show->outputs) {
+    on_both += std::ranges::count(output.replicas, id_of("b/r1")) == 0 ? 1 : 0;
+    EXPECT_EQ(repeats_from(studio, first, id), 0) << output.name;
+  }
+  EXPECT_GT(on_both, 0) << "No output had the dead router and the far one for its replicas.";
 }
 
 TEST(LargeStills, AProductionThatIsStillFetchingAProposalIsNotTakenToBeSilent) {

@@ -74,7 +74,7 @@ ProcessPtr Cluster::start(int member, Disk disk) {
   const auto fetch = [self = process.get()](MonoTime now, Id source, const PartName& part) {
     auto begun =
         std::make_shared<PartFetch>(PartFetch{.source = source, .pieces = {{{part}}}, .progressed = now});
-    self->fetches.push_back(begun);
+    self->fetches.emplace_back(now, begun);
     return begun;
   };
   if (setup_.are_ledgers_long) process->carrier.emplace(LedgerCarrier{process->shelf, fetch, 0});
@@ -176,13 +176,14 @@ bool Cluster::is_challenged(int member) const {
 
 /// A part comes beside the next packet from that router, if one of its processes still has it.
 void Cluster::bring_parts(int source, Process& process) {
-  std::erase_if(process.fetches, [&](const std::weak_ptr<PartFetch>& each) {
-    const auto fetch = each.lock();
+  std::erase_if(process.fetches, [&](const auto& each) {
+    const std::shared_ptr<PartFetch> fetch = each.second.lock();
     if (!fetch || fetch->source != node_of(source)) return !fetch;
     const PartName name = fetch->pieces.front().request.part;
     for (const ProcessPtr& sender : processes_) {
       const PartBytes part = sender->member == source ? sender->shelf.find(name) : nullptr;
-      if (!part) continue;
+      if (part) fetch->progressed = now_;
+      if (!part || now_ < each.first + setup_.fetch_time) continue;
       fetch->held[name] = std::make_shared<const Buffer>(*part);
       fetch->pieces.clear();
     }

@@ -39,7 +39,7 @@ struct Process {
   Disk disk;
   Shelf shelf;
   std::optional<LedgerCarrier> carrier;
-  std::vector<std::weak_ptr<PartFetch>> fetches;
+  std::vector<std::pair<MonoTime, std::weak_ptr<PartFetch>>> fetches;  ///< With when each began.
   std::optional<Member> logic;
   bool alive = true;
   Duration clock_error{};
@@ -77,6 +77,7 @@ struct ClusterSetup {
   int routers = kMembers;                    ///< Those past the first three have no seat at first.
   bool desk_remembers = false;               ///< Otherwise the routers have only their disks to go by.
   bool are_ledgers_long = false;             ///< None is enclosed in a report, and each is fetched.
+  Duration fetch_time{};                     ///< The least that each then takes.
 };
 
 struct Press {
