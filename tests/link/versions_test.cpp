@@ -33,15 +33,15 @@ class Versions : public testing::Test, public Rig {
 TEST_F(Versions, APeerThatKeepsCallingRaisesAnAlarmThatNamesBothAndIsToldOurs) {
   for (int call = 0; call < 20; ++call) hear_v1(1);
   EXPECT_EQ(alarms(kRouter, "wire_version"),
-            "v1 speaks version 1 of the wire, and this node only version 7.");
+            "v1 speaks version 1 of the wire, and this node only version 8.");
   EXPECT_EQ(answers, std::vector(4, version_notice(id_of(kRouter))));
   world.run_for(6s);
   EXPECT_EQ(alarms(kRouter, "wire_version"), "");
 }
 
 TEST_F(Versions, ANoticeRaisesTheAlarmTooAndIsNotAnswered) {
-  for (int call = 0; call < 20; ++call) hear_v1(8, version_notice({}));
-  EXPECT_THAT(alarms(kRouter, "wire_version"), HasSubstr("v1 speaks version 8"));
+  for (int call = 0; call < 20; ++call) hear_v1(9, version_notice({}));
+  EXPECT_THAT(alarms(kRouter, "wire_version"), HasSubstr("v1 speaks version 9"));
   EXPECT_TRUE(answers.empty());
 }
 
