@@ -18,6 +18,9 @@ and takes any other after 0.8 s without a pause. For 0.8 s more it still lets go
 **Wrong guesses.** The first form let a sender in at once if it had the SSRC that the twin was sending, and let a holder be chosen before any news had come. The seeded test failed at its 47th seed, with 94 of a stray's frames.
 Both were taken out together, so which of them it was is not known. Encoders do share fixed SSRCs, so the report now has addresses.
 
+The test of this fix then found two more. A dead twin's last word kept the true camera off even after `sender` had named it, so the engineer's word now ends the asking.
+And a stray on the encoder's second network went by an address of the first, which a new twin did not know, so both addresses are told.
+
 **Cost.** A holder's addresses in each stream's report. A new twin with an encoder of its own covers 0.8 s later.
 
 **Tests.** `TwinsSenders.*`. One puts deaths and restarts, with and without a disk, anywhere among pauses and strays, on 100 seeds.

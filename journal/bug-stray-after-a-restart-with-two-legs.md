@@ -8,6 +8,8 @@
 
 **Wrong guess.** That "closed to both" would do for all, with no change of the file. On separate networks the other leg gets no answer at all, so an encoder that had restarted would have stayed off air.
 
-**Cost.** The file of holders has a leg and a life on each line. 6.0.0 cannot read those, so after going back the first sender holds each camera.
+The first fix kept one leg for each address. Its test found that an encoder which sends both legs from one socket was then asked about only on the second, and stayed off after a restart while that was down.
+
+**Cost.** The file of holders has legs, and a life on each line. 6.0.0 does not know those, so after going back the first sender holds each camera.
 
 **Tests.** `HoldersRecord.APortIsAskedAboutOnlyOnItsOwnLeg` and `HoldersRecord.OfRelease600IsRead`.

@@ -10,7 +10,8 @@
 namespace framelock::rtp {
 namespace {
 
-/// A line is `FLOW LISTEN@CONNECTED~LIFE ADDRESS/LEG!`. Releases up to 6.0.0 wrote no life and no leg.
+/// A line is `FLOW LISTEN@CONNECTED~LIFE ADDRESS`, perhaps with `/LEG` and `!`. Releases up to 6.0.0 wrote no
+/// life and no leg.
 constexpr char kLifeMark = '~';
 constexpr char kLegMark = '/';
 constexpr std::string_view kPassesForClosed = "!";
@@ -39,7 +40,7 @@ Holders::Holders(std::filesystem::path file) : file_(std::move(file)) {
     const auto from = Address::parse(text.substr(0, std::min(leg_at, text.find(kPassesForClosed))));
     if (!from) continue;
     holder.addresses.insert(*from);
-    if (leg_at != std::string::npos) holder.legs[*from] = text[leg_at + 1] == '1' ? 1 : 0;
+    if (leg_at != std::string::npos) holder.legs.emplace(*from, text[leg_at + 1] == '1' ? 1 : 0);
   }
   if (!holders_.empty()) saver_.watch(file_, [this] { save_soon(); });
 }
@@ -78,12 +79,14 @@ void Holders::save() {
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [flow, noted] : holders_) {
-      for (const Address& from : noted.second.addresses) {
-        const std::size_t* const leg = lookup(noted.second.legs, from);
-        text += fmt::format("{} {} {}{}{}\n", static_cast<std::uint32_t>(flow), noted.first, from.to_string(),
-                            leg != nullptr ? fmt::format("{}{}", kLegMark, *leg) : "",
-                            noted.second.pass_for_closed ? kPassesForClosed : "");
-      }
+      const auto add_line = [&, id = flow, &place = noted.first,
+                             &holder = noted.second](const std::string& port) {
+        text += fmt::format("{} {} {}{}\n", static_cast<std::uint32_t>(id), place, port,
+                            holder.pass_for_closed ? kPassesForClosed : "");
+      };
+      for (const Address& from : noted.second.addresses) add_line(from.to_string());
+      for (const auto& [from, leg] : noted.second.legs)
+        add_line(fmt::format("{}{}{}", from.to_string(), kLegMark, leg));
     }
   }
   write_private_file(file_, text);

@@ -48,6 +48,7 @@ void Input::change(std::string camera, RtpInput setting) {
       old.connected_at != setting_.connected_at) {
     expected_ = {};
     kept_out_.reset();
+    new_until_ = MonoTime::min();  // The engineer's word outranks the twin's.
   }
   if (has_new_legs) change_legs(old);
   if (setting_.connected_at != old.connected_at) lock_.reopen();
@@ -57,6 +58,7 @@ void Input::change(std::string camera, RtpInput setting) {
                           old.media_clock_offset != setting_.media_clock_offset;
   std::erase_if(feeds_, [&](const auto& entry) { return reads_anew || !lock_.remembers(entry.first); });
   for (auto& [sender, feed] : feeds_) feed->numberer.set_offset(setting_.offset);
+  tell_twin();
 }
 
 const LegTrust* Input::holders_trust() const {
@@ -314,7 +316,7 @@ HoldersPorts Input::holder() const {
   for (std::size_t leg = 0; merger_ && leg < ports.size(); ++leg) {
     if (!ports.at(leg)) continue;
     holder.addresses.insert(*ports.at(leg));
-    holder.legs[*ports.at(leg)] = leg;
+    holder.legs.emplace(*ports.at(leg), leg);
   }
   return holder;
 }
@@ -323,6 +325,13 @@ void Input::tell_twin() {
   next_word_to_twin_ = now_ + kTimeToIgnore;
   const std::set<Address> own = holder().addresses;
   std::vector<Address> others = lock_.heard_for(kTimeToIgnore, now_ - kAlarmHold);
+  // The twin may not have matched the legs, and so know a sender only by its true address.
+  for (const auto& [sender, trust] : trusts_) {
+    if (std::ranges::count(others, sender.address) == 0) continue;
+    for (const auto& from : trust.addresses()) {
+      if (from && *from != sender.address) others.push_back(*from);
+    }
+  }
   std::erase_if(others, [&](const Address& from) { return own.contains(from); });
   pairing_->tell_twin({{own.begin(), own.end()}, now_ < new_until_, std::move(others)});
 }

@@ -34,8 +34,9 @@ struct Sender {
 struct HoldersPorts {
   std::set<Address> addresses;
   bool pass_for_closed = false;  ///< One was called closed while it sent, so that answer proves nothing.
-  /// The leg of each port that has been heard. A connected socket is closed to a question from any other.
-  std::map<Address, std::size_t> legs;
+  /// Each port with a leg on which it has been heard. A connected socket is closed to a question from any
+  /// other.
+  std::set<std::pair<Address, std::size_t>> legs;
 
   bool operator==(const HoldersPorts&) const = default;
 };

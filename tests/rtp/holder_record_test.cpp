@@ -19,7 +19,7 @@ using testing::IsEmpty;
 
 const Id kCamera = id_of("v1/cam1");
 const Address kOnBlue = *Address::parse("10.9.0.1:4400");
-const VideoFormat kTiny{Encoding::kRaw, 16, 2};
+const VideoFormat kTiny{Encoding::kRaw, 80, 2};  // Just long enough to match legs by.
 
 /// Twin gateways, whose words take three frames to reach each other. The first starts at once.
 class Twins {
@@ -28,9 +28,13 @@ class Twins {
     Address from;
     std::uint32_t ssrc = 0;
     std::array<bool, 2> reaches{true, true};
+    std::size_t leg = 0;
   };
 
-  Twins() { start(0); }
+  explicit Twins(bool has_two_legs = false) {
+    if (has_two_legs) setting_.second_leg = {*Address::parse("239.9.1.1:5004")};
+    start(0);
+  }
 
   /// With `has_disk`, it recalls its holder.
   void start(int index, bool has_disk = false) {
@@ -38,7 +42,7 @@ class Twins {
     if (gateway) saved_.at(index) = gateway->input->holder();
     gateway.emplace().streams.set_place(true, index == 0);
     gateway->input.emplace(
-        "v1/cam1", Input::Use::kPicture, RtpInput{.format = kTiny}, Rate{},
+        "v1/cam1", Input::Use::kPicture, setting_, Rate{},
         [this, index](const Picture& /*picture*/) { ++aired.at(index)[sending_]; },
         gateway->streams.open(kCamera, Essence::kPicture));
     gateway->input->check_ports_with([](std::size_t /*leg*/, const Address& /*port*/) { return false; });
@@ -47,6 +51,13 @@ class Twins {
   void kill(int index) {
     saved_.at(index) = gateways_.at(index)->input->holder();
     gateways_.at(index).reset();
+  }
+
+  void name_sender(const Address& sender) {
+    setting_.sender = sender;
+    for (std::optional<Gateway>& gateway : gateways_) {
+      if (gateway) gateway->input->change("v1/cam1", setting_);
+    }
   }
 
   void play(int frames, const std::vector<Encoder>& encoders) {
@@ -61,7 +72,7 @@ class Twins {
           sending_ = encoder.from;
           if (!encoder.reaches.at(index)) continue;
           for (const Buffer& datagram : from_sender(encoder.ssrc, frame_of(kTiny, frame_, encoder.ssrc)))
-            gateway->input->receive(timebase_.mono(now), timebase_, encoder.from, datagram);
+            gateway->input->receive(timebase_.mono(now), timebase_, encoder.from, datagram, encoder.leg);
         }
       }
     }
@@ -87,6 +98,7 @@ class Twins {
         reports.value_or(Reports()));
   }
 
+  RtpInput setting_{.format = kTiny};
   const Timebase timebase_{.locked = true, .lock = 1};
   FrameNumber frame_ = kToday;
   Address sending_;
@@ -117,6 +129,31 @@ TEST(TwinsSenders, ANewTwinNeverAirsAStrayInTheCamerasPause) {
       EXPECT_EQ(twins.aired[1][kEncoder], 50);
     }
   }
+}
+
+TEST(TwinsSenders, NorOneFromTheMachineOfTheEncodersSecondLeg) {
+  const Twins::Encoder stray{.from = kOnBlue.plus(2), .ssrc = 2, .leg = 1};
+  Twins twins(true);
+  twins.play(100, {kCamerasOwn, {.from = kOnBlue, .ssrc = 1, .leg = 1}});
+  twins.play(50, {stray});
+  twins.start(1);
+  twins.play(200, {stray});
+  EXPECT_GT(twins.aired[0][kEncoder], 50);
+  EXPECT_EQ(twins.aired[0][stray.from] + twins.aired[1][stray.from], 0);
+}
+
+TEST(TwinsSenders, TheEngineersSenderOutranksADeadTwinsLastWord) {
+  const Twins::Encoder spare{kOtherMachine, 2};
+  Twins twins;
+  twins.play(100, {kCamerasOwn});
+  twins.start(1);
+  twins.play(100, {spare});
+  twins.kill(0);
+  twins.play(100, {spare});
+  ASSERT_EQ(twins.aired[1][kOtherMachine], 0);
+  twins.name_sender(kOtherMachine);
+  twins.play(50, {spare});
+  EXPECT_EQ(twins.aired[1][kOtherMachine], 50);
 }
 
 TEST(TwinsSenders, ANewTwinTakesAnEncoderOfItsOwn) {
@@ -190,6 +227,23 @@ TEST(HoldersRecord, APortIsAskedAboutOnlyOnItsOwnLeg) {
       restarted.receive(frame, frame_of(kRaw, frame), kOtherPort);
     EXPECT_EQ(restarted.pictures.empty(), !has_ended);
   }
+}
+
+TEST(HoldersRecord, OneSocketThatSendsBothLegsIsAskedAboutOnEach) {
+  Venue venue(kRaw);
+  give_two_legs(venue);
+  venue.input.check_ports_with([](std::size_t leg, const Address& /*port*/) { return leg == 0; });
+  for (FrameNumber frame = kToday; frame < kToday + 3; ++frame) {
+    venue.receive(frame, frame_of(kRaw, frame));
+    for (const Buffer& datagram : frame_of(kRaw, frame))
+      venue.input.receive(venue.now, venue.timebase, kEncoder, datagram, 1);
+  }
+  const Scratch scratch;
+  Holders(scratch / "holders").note(kCamera, {}, venue.input.holder());
+  EXPECT_EQ(Holders(scratch / "holders").of(kCamera, {}), venue.input.holder());
+  for (FrameNumber frame = kToday + 100; frame < kToday + 110; ++frame)
+    venue.receive(frame, frame_of(kRaw, frame), kOtherPort);
+  EXPECT_TRUE(venue.pictures.contains(kToday + 109));
 }
 
 TEST(HoldersRecord, EndsWithItsCameraOrItsShow) {
