@@ -2,6 +2,7 @@
 // this machine's port or at all of theirs. One slow neighbour never shows here.
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "link/health.h"
@@ -17,13 +18,20 @@ class LanWatch {
   /// How long the latest packets waited, which may be chance.
   Duration wait() const { return wait_; }
   bool is_crowded() const { return is_crowded_; }
+  /// A deep queue has stood on the ways from all neighbours, which one sick router cannot
+  /// cause.
+  bool is_jammed() const { return is_jammed_; }
 
  private:
+  std::optional<Duration> length_;  ///< Of the LAN itself, one way.
   Duration wait_{};
   Duration mean_wait_{};
   MonoTime last_update_;
   MonoTime crowded_until_;
+  MonoTime last_without_queue_;
+  MonoTime jammed_until_;
   bool is_crowded_ = false;
+  bool is_jammed_ = false;
 };
 
 }  // namespace framelock

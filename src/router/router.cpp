@@ -203,6 +203,7 @@ void Router::watch_lan(MonoTime now) {
   lan_.update(now, {neighbours.data(), neighbours.size()}, reporter_.is_port_full() || is_overloaded);
   reporter_.set_crowded(is_overloaded || lan_.is_crowded());
   shared_.is_lan_crowded = lan_.is_crowded();
+  shared_.is_lan_jammed = lan_.is_jammed();
   shared_.lan_wait = lan_.is_crowded() ? lan_.wait() : 0ns;
 }
 

@@ -154,6 +154,7 @@ struct RouterShared {
   /// For each worker, the sources of which a frame has come that it was waiting for.
   std::array<std::atomic<SourceBits>, kMaxWorkers> have_come{};
   std::atomic<bool> is_lan_crowded = false;  ///< As in LanWatch.
+  std::atomic<bool> is_lan_jammed = false;   ///< Likewise.
   std::atomic<Duration> lan_wait{};          ///< Zero unless it is crowded.
   Mailbox<Nack> resends;                     ///< For the control thread to send to venues.
   Mailbox<SendOutcome> aired;

@@ -56,6 +56,22 @@ TEST_F(WatchingTheLan, ALongLanIsNotUnlessPacketsWaitAsWell) {
   EXPECT_EQ(watch.wait(), 2ms);
 }
 
+TEST_F(WatchingTheLan, OnlyADeepQueueThatStandsIsAJam) {
+  run_for(1s, 4ms, 80ms);
+  for (int round = 0; round < 20; ++round) {
+    run_for(40ms, 30ms, 30ms);
+    run_for(20ms, 2ms, 30ms);
+    ASSERT_FALSE(watch.is_jammed());
+  }
+  run_for(120ms, 30ms, 30ms);
+  EXPECT_TRUE(watch.is_jammed());
+  length = 30ms;
+  run_for(5s, 0ms, 0ms);
+  EXPECT_TRUE(watch.is_jammed()) << "though no round trip has been quicker";
+  run_for(25s, 0ms, 0ms);
+  EXPECT_FALSE(watch.is_jammed()) << "it is a longer LAN after all";
+}
+
 TEST_F(WatchingTheLan, OneSlowNeighbourIsNot) {
   run_for(1s, 80ms, 0ms);
   EXPECT_FALSE(watch.is_crowded());

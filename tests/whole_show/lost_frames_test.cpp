@@ -57,6 +57,13 @@ TEST(OneRouter, ThatIsSlowCostsNoFrameWhereEveryRoutersPortHasJitter) {
   EXPECT_EQ(scene.repeats(true, true), 0);
 }
 
+/// So much jitter passes for a jam, in which a standby makes no copies.
+TEST(KnownBug, ALossyRouterCostsNoFrameWhereEveryRoutersPortHasHeavyJitter) {
+  expect_to_lose_frames_only_to_both(
+      {.standing = R"(do = "jitter", node = "a", inbound = true, extra_ms = 16)",
+       .fault = R"(do = "loss", loss = 0.3)"});
+}
+
 /// The standby sends each small frame as four copies. Many seeds lose a frame.
 TEST(KnownBug, ASlowRouterCostsNoFrameAtAPortForFiveCopiesWithAStandbyInAnotherHub) {
   spdlog::set_level(spdlog::level::off);
