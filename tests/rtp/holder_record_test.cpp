@@ -40,7 +40,7 @@ class Twins {
   void start(int index, bool has_disk = false) {
     std::optional<Gateway>& gateway = gateways_.at(index);
     if (gateway) saved_.at(index) = gateway->input->holder();
-    gateway.emplace().streams.set_place(true, index == 0);
+    gateway.emplace(Rate{}).streams.set_place(true, index == 0);
     gateway->input.emplace(
         "v1/cam1", Input::Use::kPicture, setting_, Rate{},
         [this, index](const Picture& /*picture*/) { ++aired.at(index)[sending_]; },
@@ -83,7 +83,8 @@ class Twins {
  private:
   using Reports = std::map<Id, TwinReport>;
   struct Gateway {
-    TwinStreams streams{Rate{}};
+    explicit Gateway(Rate rate) : streams(rate) {}
+    TwinStreams streams;
     std::optional<Input> input;
     int age = 0;
   };
