@@ -9,13 +9,14 @@ The tests of hubs and of the load then found six more ways through those guesses
 
 ## Who votes
 
-Only the first two rows were modelled. The rest were weighed by reasoning, and the chosen one was built.
+Only the first two rows were modelled. The rest were weighed by reasoning, and the third and fourth were built.
 
 | option | |
 | --- | --- |
 | The catalogue's quorum. | The old hub often has two of its seats, and a forced order begins another catalogue. |
 | Every desk, or one desk and most gateways. | Safe. But with the venues off, one dead desk of two would stop every answer, and 6.0.0 answers there. |
-| **That, or one desk and every router.** | Chosen. It costs one thing: a show in one hub, forced onto routers that are all new, needs every desk or the old ones removed. |
+| That, or one desk and every router. | Built first. The test of the fix found two faults. A show in one hub could not be forced onto routers that were all new, through a desk elsewhere. And one lost hub of three stopped every answer while two of three venues were off. |
+| **That, where a desk with no router beside it must grant too. Or over half the desks and routers, with one gateway.** | Chosen. Without the one gateway, the last hub of three could never take over. With two hubs and most venues off, a lost hub still stops the answers. |
 | That, with every router but one. | A second hub with a single router could then not take a production over with two new ones. |
 
 The order does not need a lease of its own. It needs the opposite: that the voters which have not promised could give none. That is one function, `Electorate::shuts_out`, and it stays right when a file removes voters.
@@ -29,6 +30,10 @@ The order does not need a lease of its own. It needs the opposite: that the vote
 - **Gating only orders off two silent routers.** A replaced hub can be ordered to take its production back, on its own three routers. So every ordered era needs the promise.
 - **Two catalogues, one number.** We thought that two orders at once were too rare to matter. Seed 98 of the first 100 had it: the line was mended for a moment, the desk's order reached the old routers too,
   and each hub's catalogue called the same era. The voters took the two bids for one, and both hubs answered. A promise now names the catalogue.
+
+- **An order that outlived its refusal.** Routers kept an order for 15 s after the desk's last repeat. The test of the fix had `apply --force` refused, and then mended the venue's line: the order went through by itself,
+  and lost what the old hub had acknowledged since, in 4 of 4 runs. A bid now begins only within 1 s of a repeat, and the command waits for one that has begun. `OldDisks.AHubIsNotForcedOffByAnOrderThatHasLapsed`.
+- **A voter that cannot save.** Its promise never came, and nothing said why. The alarm now names it. We kept the wait for its disk, since a restart would otherwise hand its vote back to the old hub.
 
 ## What it cost
 

@@ -89,11 +89,23 @@ void order_start(const DeskClient& desk, const std::string& production, const st
   const auto is_live = [&] {
     return json::parse(desk.get("/v1/outputs?" + query).body).at("productions").at(0).at("live") == true;
   };
-  const auto deadline = std::chrono::steady_clock::now() + StartOrders::kLife + kTimeToGoLive;
+  const auto is_under_way = [&] {
+    const json status = json::parse(desk.get("/v1/status?metric=order_under_way").body);
+    const auto is_its = [&](const json& metric) { return metric.at("labels").at("production") == name; };
+    return std::ranges::any_of(status.at("nodes"), [&](const json& node) {
+      return std::ranges::any_of(node.at("metrics"), is_its);
+    });
+  };
+  const auto last_repeat = std::chrono::steady_clock::now() + StartOrders::kLife;
+  auto deadline = last_repeat + kTimeToGoLive;
   std::this_thread::sleep_for(kWatchLife);  // A view is live for this long after its routers have stopped.
   bool has_started = false;
-  while (!(has_started = is_live()) && std::chrono::steady_clock::now() < deadline)
+  while (!(has_started = is_live()) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kBetweenLooks);
+    // One that has begun at the last moment is not called lapsed while it may still go through.
+    if (std::chrono::steady_clock::now() >= last_repeat && is_under_way())
+      deadline = std::chrono::steady_clock::now() + 2 * kTimeToGoLive;
+  }
 
   answer["live"] = has_started;
   const std::string loss = has_started ? describe_loss(before, schedules_at(desk), name) : "";

@@ -29,9 +29,15 @@ bool is_most(const std::vector<Id>& voters, const Electorate::Test& grants) {
 }  // namespace
 
 bool Electorate::gives_lease(const Test& grants) const {
-  return std::ranges::all_of(desks, grants) ||
-         (std::ranges::any_of(desks, grants) &&
-          (is_most(gateways, grants) || std::ranges::all_of(routers, grants)));
+  using std::ranges::all_of;
+  using std::ranges::any_of;
+  const auto is_over_half = [&](const std::vector<Id>& voters) {
+    return 2 * std::ranges::count_if(voters, grants) > std::ssize(voters);
+  };
+  if (all_of(desks, grants)) return true;
+  if (!any_of(desks, grants)) return false;
+  return is_most(gateways, grants) || (all_of(routers, grants) && all_of(lone_desks, grants)) ||
+         (is_over_half(desks) && is_over_half(routers) && any_of(gateways, grants));
 }
 
 bool Electorate::shuts_out(const Test& has_promised, const Test& is_off) const {
@@ -48,6 +54,8 @@ Electorate electorate_of(const Show& show, const Production& production) {
   Electorate electorate{.version = show.version};
   for (const Id id : show.node_order) {
     const Role role = show.nodes.at(id).role;
+    if (role == Role::kDesk && show.sites.at(show.nodes.at(id).site).routers.empty())
+      electorate.lone_desks.push_back(id);
     if (role == Role::kDesk) electorate.desks.push_back(id);
     if (role == Role::kRouter) electorate.routers.push_back(id);
     if (gateways.contains(id)) electorate.gateways.push_back(id);

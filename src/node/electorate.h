@@ -15,14 +15,17 @@ struct Electorate {
   std::vector<Id> desks;
   std::vector<Id> gateways;  ///< The first breaks a tie.
   std::vector<Id> routers;
+  /// The desks that have no router beside them, to speak for their hub.
+  std::vector<Id> lone_desks;
 
-  /// Every desk, or one desk with most gateways or with every router.
+  /// The manual has the four ways.
   bool gives_lease(const Test& grants) const;
   /// Whether an earlier era can no longer answer. `has_promised` to grant it nothing, and `is_off` for good.
   bool shuts_out(const Test& has_promised, const Test& is_off) const;
 
   bool has_same_voters(const Electorate& other) const {
-    return desks == other.desks && gateways == other.gateways && routers == other.routers;
+    return desks == other.desks && gateways == other.gateways && routers == other.routers &&
+           lone_desks == other.lone_desks;
   }
 };
 

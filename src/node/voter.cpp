@@ -8,6 +8,7 @@ namespace {
 
 /// A little more than the lease, since the router's clock may be the slower.
 constexpr Duration kGrantBinds = kAnswerLease + 100ms;
+constexpr Duration kDiskStuckAfter = 3s;
 
 }  // namespace
 
@@ -38,7 +39,7 @@ void Voter::on_file() {
 void Voter::poll(MonoTime now) {
   began_ = began_.value_or(now);
   for (const Id router : std::exchange(routers_to_call_, {})) node_.keep(now, router, Attention::kIdle);
-  save();
+  save(now);
 }
 
 bool Voter::on_request(MonoTime now, const Message& message) {
@@ -71,6 +72,7 @@ Vote Voter::vote(MonoTime now, Id router, Id production, const VoteRequest& requ
   const Stance& stance = record_.stances[production];
   vote.bid_above = stance.bid_above(request);
   if (motion.wants_electorate) vote.electorate = stance.electorate;
+  vote.is_disk_stuck = *saves_ended_ < saves_begun_ && now > saving_since_ + kDiskStuckAfter;
   return vote;
 }
 
@@ -115,8 +117,9 @@ void Voter::advance(Id production, std::uint64_t era, bool is_on_record) {
   has_changed_ = true;
 }
 
-void Voter::save() {
+void Voter::save(MonoTime now) {
   if (!std::exchange(has_changed_, false)) return;
+  if (*saves_ended_ == saves_begun_) saving_since_ = now;
   records_.put(kVotesRecord, encode(record_),
                [ended = saves_ended_, number = ++saves_begun_] { *ended = number; });
 }

@@ -45,7 +45,7 @@ class Voter {
   Vote::Verdict grant(MonoTime now, Id router, Id production, const Motion& motion);
   Vote::Verdict promise(MonoTime now, Id router, Id production, const VoteRequest& request);
   void advance(Id production, std::uint64_t era, bool is_on_record);
-  void save();
+  void save(MonoTime now);
 
   Node& node_;
   Records& records_;
@@ -54,6 +54,7 @@ class Voter {
   std::vector<Id> routers_to_call_;
   std::optional<MonoTime> began_;
   bool has_changed_ = false;
+  MonoTime saving_since_;  ///< When a save last began with none before it still waiting.
   std::uint64_t saves_begun_ = 0;
   std::shared_ptr<std::atomic<std::uint64_t>> saves_ended_ = std::make_shared<std::atomic<std::uint64_t>>(0);
 };

@@ -47,6 +47,7 @@ struct Vote {
   /// That of the last version on which it has seen the schedule run. A forced file may have added voters,
   /// which the routers that it replaces do not count.
   std::optional<Electorate> electorate;
+  bool is_disk_stuck = false;  ///< So it can promise nothing.
 };
 
 /// Topic::kVotes.

@@ -40,6 +40,20 @@ TEST(Electorate, OutlastsAnyOneNodeButItsOnlyDesk) {
   }
 }
 
+TEST(Electorate, OutlastsOneHubOfThreeWhileMostVenuesAreOff) {
+  const Electorate voters = electorate(3, 3, 3);
+  EXPECT_TRUE(voters.gives_lease(among(0b110'100'110)));
+  EXPECT_TRUE(voters.shuts_out(among(0b001'111'001), among(0))) << "the third hub can still take over";
+}
+
+TEST(Electorate, LetsADeskWithNoRoutersAndTheVenuesShutOutTheOnlyHub) {
+  const ShowPtr show = parse_show(small_show() + hub_text("madrid", 2, 0), "show.toml");
+  const auto is_outside = [&](Id voter) { return show->nodes.at(voter).site != id_of("london"); };
+  EXPECT_TRUE(electorate_of(*show, show->productions.at(id_of("world"))).shuts_out(is_outside, [](Id) {
+    return false;
+  }));
+}
+
 TEST(Electorate, CountsACascadeAsTheVenuesBehindIt) {
   const ShowPtr show =
       parse_show(small_show() +

@@ -646,6 +646,27 @@ TEST_F(OldDisks, AHubThatIsCutOffWithItsVenueCannotBeForcedOffAndLosesNothing) {
   expect_on_air("v1/cam4", "ben");
 }
 
+TEST_F(OldDisks, AHubIsNotForcedOffByAnOrderThatHasLapsed) {
+  force_off_hub_a({"v1"});
+  studio.world.run_for(3s);
+  ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
+  cut_apart(kHubA, kHubB);
+  studio.world.run_for(20s);
+  EXPECT_FALSE(studio.view("b").live);
+  EXPECT_EQ(studio.press(Preview{to(2)}, "ben").result, Result::kAck);
+}
+
+TEST_F(OldDisks, AHubCannotBeForcedOffByAVenueThatCannotSaveWhichTheAlarmNames) {
+  ++studio.cluster.disk(id_of("v1")).full;
+  force_off_hub_a();
+  studio.world.run_for(10s);
+  EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"),
+              HasSubstr("a/desk and v1 do not answer or cannot"));
+  --studio.cluster.disk(id_of("v1")).full;
+  order();
+  EXPECT_TRUE(studio.view("b").live);
+}
+
 TEST_F(OldDisks, AHubThatLosesItsVenueToAnOrderAcknowledgesNothingOnceTheEraHasBegun) {
   cut_apart(kHubA, kHubB);
   studio.world.run_for(5s);

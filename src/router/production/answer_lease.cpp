@@ -62,7 +62,7 @@ void AnswerLease::hear(MonoTime now, Id voter, MonoTime asked, const Vote& vote)
   Heard& heard = heard_[voter];
   // A question from the very turn in which the aim changed may have been about either.
   if (asked > now || asked <= std::max(heard.asked, aimed_at_)) return;
-  heard = {asked, vote.verdict, vote.bid_above};
+  heard = {asked, vote.verdict, vote.bid_above, vote.is_disk_stuck};
   if (vote.electorate && vote.electorate->version > last_run_under_.version)
     last_run_under_ = *vote.electorate;
 }
@@ -70,6 +70,11 @@ void AnswerLease::hear(MonoTime now, Id voter, MonoTime asked, const Vote& vote)
 const AnswerLease::Heard* AnswerLease::heard_since(Id voter, MonoTime time) const {
   const Heard* heard = lookup(heard_, voter);
   return heard != nullptr && heard->asked > time ? heard : nullptr;
+}
+
+bool AnswerLease::can_promise(MonoTime now, Id voter) const {
+  const Heard* heard = heard_since(voter, now - kAnswerLease);
+  return heard != nullptr && !heard->is_disk_stuck;
 }
 
 bool AnswerLease::lasts_until(MonoTime time) const {
@@ -106,7 +111,7 @@ bool AnswerLease::would_shut_out(const Electorate::Test& has_promised) const {
 }
 
 bool AnswerLease::could_win(MonoTime now) const {
-  return would_shut_out([&](Id voter) { return heard_since(voter, now - kAnswerLease) != nullptr; });
+  return would_shut_out([&](Id voter) { return can_promise(now, voter); });
 }
 
 std::uint64_t AnswerLease::era_to_outrank(MonoTime now) const {
@@ -141,7 +146,9 @@ bool AnswerLease::has_won(MonoTime now, std::uint64_t era) const {
 std::vector<Id> AnswerLease::silent_voters(MonoTime now) const {
   std::vector<Id> silent = electorate_.desks;
   std::ranges::copy(electorate_.gateways, std::back_inserter(silent));
-  std::erase_if(silent, [&](Id voter) { return heard_since(voter, now - kAnswerLease) != nullptr; });
+  std::erase_if(silent, [&](Id voter) {
+    return aim_.may_order ? can_promise(now, voter) : heard_since(voter, now - kAnswerLease) != nullptr;
+  });
   return silent;
 }
 

@@ -42,7 +42,8 @@ class AnswerLease {
   std::uint64_t era_to_outrank(MonoTime now) const;
   /// Whether the eras before that one have been shut out.
   bool has_won(MonoTime now, std::uint64_t era) const;
-  /// The desks and gateways that have not answered lately.
+  /// The desks and gateways that have not answered lately. While an order is wanted, also those that cannot
+  /// save.
   std::vector<Id> silent_voters(MonoTime now) const;
 
  private:
@@ -50,10 +51,12 @@ class AnswerLease {
     MonoTime asked = MonoTime::min();
     Vote::Verdict verdict = Vote::Verdict::kNone;  ///< On the present aim.
     std::uint64_t bid_above = 0;
+    bool is_disk_stuck = false;
   };
 
   /// Its last answer, if that was to a question from after that time.
   const Heard* heard_since(Id voter, MonoTime time) const;
+  bool can_promise(MonoTime now, Id voter) const;
   bool lasts_until(MonoTime time) const;
   bool would_shut_out(const Electorate::Test& has_promised) const;
 

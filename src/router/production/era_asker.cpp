@@ -8,8 +8,10 @@ namespace {
 constexpr Duration kAskEvery = 100ms;
 /// A first start needs no order, and the catalogue has begun it by then.
 constexpr Duration kDoubtSettles = 3s;
-/// Long enough for a catalogue that was ordered to start at the same time.
-constexpr Duration kOrderLasts = 15s;
+/// After the desk's last repeat. An order that the engineer has seen lapse must not go through later.
+constexpr Duration kOrderLasts = 1s;
+/// Promises are not taken back, so a bid that has begun is given the time to finish.
+constexpr Duration kBidLasts = 8s;
 /// An order that has taken this long may have lost voters to another hub's, and must outrank that.
 constexpr Duration kOutrankAgainAfter = 6s;
 
@@ -41,8 +43,11 @@ void EraAsker::hear(MonoTime now, Id router, const EraReply& reply) {
   if (reply.called <= member_.papers().era) return;
   member_.draw_ticket(reply.called);
   doubted_since_ = now;
-  if (!reply.wants_bid || !to_outrank_ || !is_ordered(now)) return;
-  bid_ = std::max(bid_, reply.called);
+  if (!reply.wants_bid || reply.called <= bid_ || !to_outrank_ || now >= ordered_until_ ||
+      !lease_.could_win(now))
+    return;
+  bid_ = reply.called;
+  bid_until_ = now + kBidLasts;
   insists_ = true;
 }
 
@@ -53,10 +58,11 @@ void EraAsker::order(MonoTime now, Id survivor) {
   note_era(now);
   if (member_.ledger().generation.era < era_ && now < era_since_ + kDoubtSettles) return;
   const bool takes_back = member_.votes() && is_superseded(now);
-  if (!needs_order(now) && !takes_back) return;
+  if (!needs_order(now) && !takes_back && !is_ordered(now)) return;
   if (!is_ordered(now)) {
     to_outrank_.reset();
     bid_ = 0;
+    bid_until_ = MonoTime::min();
   }
   insists_ |= takes_back;
   survivor_ = survivor;
@@ -82,7 +88,7 @@ bool EraAsker::is_superseded(MonoTime now) const {
 }
 
 bool EraAsker::is_ordered(MonoTime now) const {
-  return now < ordered_until_ && ordered_in_ == member_.papers().era;
+  return now < std::max(ordered_until_, bid_until_) && ordered_in_ == member_.papers().era;
 }
 
 void EraAsker::aim_lease(MonoTime now) {
@@ -97,7 +103,7 @@ MonoTime EraAsker::poll(MonoTime now) {
   if (!member_.needs_order()) doubted_since_ = now;
   const bool is_well = usher_.is_running(now) && !member_.needs_order();
   if (!is_ordered(now) || (is_well && !insists_)) {
-    ordered_until_ = MonoTime::min();
+    ordered_until_ = bid_until_ = MonoTime::min();
     to_outrank_.reset();
     bid_ = 0;
     insists_ = false;

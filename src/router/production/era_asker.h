@@ -22,6 +22,8 @@ class EraAsker {
   /// The member cannot start, and the catalogue is not about to start it.
   bool needs_order(MonoTime now) const;
   bool hears_catalogue(MonoTime now) const;
+  /// An order has come so far that it goes on though nobody repeats it.
+  bool is_bidding() const { return bid_ != 0; }
   /// A later era has begun, or the voters have promised one that it may.
   bool is_superseded(MonoTime now) const;
 
@@ -42,6 +44,7 @@ class EraAsker {
   std::uint64_t era_ = 0;   ///< The latest that the member had heard of when last looked at.
   MonoTime era_since_ = MonoTime::min();
   MonoTime ordered_until_ = MonoTime::min();
+  MonoTime bid_until_ = MonoTime::min();
   std::uint64_t ordered_in_ = 0;  ///< The order is spent once there is a later era.
   Id survivor_{};                 ///< As in StartOrder.
   /// The latest era that others knew of, when enough voters had first answered for the order to be won.

@@ -251,8 +251,8 @@ std::string ProductionMember::explain_order(MonoTime now) const {
   }
   if (!schedule::needs_only_consent(member_.doubt()) && !lease_.could_win(now)) {
     text += fmt::format(
-        " An order is refused while {} do not answer, since other routers may be running it with those. "
-        "Start them, or remove those that are off for good from the show file.",
+        " An order is refused while {} do not answer or cannot save, since other routers may be running it "
+        "with those. Mend them, or remove those that are off for good from the show file.",
         list_names(node_.show(), lease_.silent_voters(now)));
   }
   return text +
@@ -366,6 +366,7 @@ void ProductionMember::add_status(MonoTime now, Status& status) const {
   }
   if (const auto from = on_time(now) ? schedule::resumed_from(member_.ledger()) : std::nullopt)
     status.add("schedule_resumed_from_seconds", {{"production", name}}, to_seconds(from->time_since_epoch()));
+  if (era_asker_.is_bidding()) status.add("order_under_way", {{"production", name}}, 1);
   if (!usher_.is_seated()) {
     if (asks_for_order(now)) status.alarm("start_needs_order", name, explain_order(now));
     return;
