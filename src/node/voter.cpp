@@ -61,9 +61,11 @@ Vote Voter::vote(MonoTime now, Id router, Id production, const VoteRequest& requ
   const Motion& motion = request.motions.at(production);
   record_.show = node_.show().id;
   advance(production, node_.seatings().of(production).era, true);
-  // Such an era may have a higher number than the one in force, after a restore.
-  const bool is_void = node_.show().productions.contains(production) &&
-                       node_.seatings().has_ended(production, {.era = motion.era});
+  // An era that a restore has undone may have a higher number than the one in force. And a production that
+  // a later version lacks has been removed, or was added by a catalogue that an order has replaced.
+  const bool is_void = node_.show().productions.contains(production)
+                           ? node_.seatings().has_ended(production, {.era = motion.era})
+                           : node_.link(now, router).versions.in_use < node_.show().version;
   Vote vote;
   if (motion.era != 0 && !is_void) {
     vote.verdict = motion.kind == Motion::Kind::kBid ? promise(now, router, production, request)

@@ -719,6 +719,33 @@ TEST_F(OldDisks, AHubThatWasForcedOffCallsNoTokenDeadEverywhere) {
   }
 }
 
+TEST_F(OldDisks, AHubThatWasForcedOffAcknowledgesNothingForAProductionThatOnlyItHasAdded) {
+  cut_apart(kHubA, kHubB);
+  studio.world.run_for(5s);
+  apply(on(kInB, kInB), Insistence::kOrderCatalogue);
+  order();
+  const std::string added = R"(
+    [[production]]
+    name = "extra"
+    routers = ["a/r1", "a/r2", "a/r3"]
+    deliver = "a"
+    outputs = 1)";
+  ASSERT_EQ(apply_text(studio, on(kRouters, kRouters) + added).result, ApplyResult::kApplied);
+  studio.world.run_for(5s);
+  const Press lock{.operator_name = "anna",
+                   .sender = "anna",
+                   .production = id_of("extra"),
+                   .action = Lock{id_of("extra/out1")}};
+  EXPECT_EQ(studio.submit(lock).reason, Reason::kIsolated);
+}
+
+TEST_F(OldDisks, KnownBugAHubThatWasForcedOffAppliesNoFile) {
+  force_off_hub_a();
+  ASSERT_TRUE(studio.view("b").live);
+  const ApplyResult result = apply_text(studio, with_camera(text_at(studio), 5)).result;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, ApplyResult::kApplied), "kApplied");
+}
+
 TEST_F(OldDisks, ACommandThatAReplacedHubObeyedIsNotRefusedAsTheHubsMeet) {
   force_off_hub_a();
   ASSERT_EQ(press_in_b(Lock{kOutput}).result, Result::kAck);
