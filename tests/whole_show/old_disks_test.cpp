@@ -646,6 +646,27 @@ TEST_F(OldDisks, AHubThatIsCutOffWithItsVenueCannotBeForcedOffAndLosesNothing) {
   expect_on_air("v1/cam4", "ben");
 }
 
+TEST_F(OldDisks, AHubIsNotForcedOffByAnOrderThatHasLapsed) {
+  force_off_hub_a({"v1"});
+  studio.world.run_for(3s);
+  ASSERT_EQ(studio.press(Lock{kOutput}, "ben").result, Result::kAck);
+  cut_apart(kHubA, kHubB);
+  studio.world.run_for(20s);
+  EXPECT_FALSE(studio.view("b").live);
+  EXPECT_EQ(studio.press(Preview{to(2)}, "ben").result, Result::kAck);
+}
+
+TEST_F(OldDisks, AHubCannotBeForcedOffByAVenueThatCannotSaveWhichTheAlarmNames) {
+  ++studio.cluster.disk(id_of("v1")).full;
+  force_off_hub_a();
+  studio.world.run_for(10s);
+  EXPECT_THAT(alarms(studio, "b/r1", "start_needs_order"),
+              HasSubstr("a/desk and v1 do not answer or cannot"));
+  --studio.cluster.disk(id_of("v1")).full;
+  order();
+  EXPECT_TRUE(studio.view("b").live);
+}
+
 TEST_F(OldDisks, AHubThatLosesItsVenueToAnOrderAcknowledgesNothingOnceTheEraHasBegun) {
   cut_apart(kHubA, kHubB);
   studio.world.run_for(5s);
@@ -696,6 +717,33 @@ TEST_F(OldDisks, AHubThatWasForcedOffCallsNoTokenDeadEverywhere) {
     studio.world.run_for(3s);
     EXPECT_EQ(studio.desk(hub).tokens().withdrawn_everywhere().get()->contains(hub), hub == "b");
   }
+}
+
+TEST_F(OldDisks, AHubThatWasForcedOffAcknowledgesNothingForAProductionThatOnlyItHasAdded) {
+  cut_apart(kHubA, kHubB);
+  studio.world.run_for(5s);
+  apply(on(kInB, kInB), Insistence::kOrderCatalogue);
+  order();
+  const std::string added = R"(
+    [[production]]
+    name = "extra"
+    routers = ["a/r1", "a/r2", "a/r3"]
+    deliver = "a"
+    outputs = 1)";
+  ASSERT_EQ(apply_text(studio, on(kRouters, kRouters) + added).result, ApplyResult::kApplied);
+  studio.world.run_for(5s);
+  const Press lock{.operator_name = "anna",
+                   .sender = "anna",
+                   .production = id_of("extra"),
+                   .action = Lock{id_of("extra/out1")}};
+  EXPECT_EQ(studio.submit(lock).reason, Reason::kIsolated);
+}
+
+TEST_F(OldDisks, KnownBugAHubThatWasForcedOffAppliesNoFile) {
+  force_off_hub_a();
+  ASSERT_TRUE(studio.view("b").live);
+  const ApplyResult result = apply_text(studio, with_camera(text_at(studio), 5)).result;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result, ApplyResult::kApplied), "kApplied");
 }
 
 TEST_F(OldDisks, ACommandThatAReplacedHubObeyedIsNotRefusedAsTheHubsMeet) {
