@@ -9,3 +9,11 @@
 **Fix.** The list of volumes has an index by production.
 
 **Test.** `VolumeList.FindsAProductionsVolumesAsTheyAreLearntSavedAndForgotten`. No test times a status.
+
+**The wrong guess** was that the square was all of it. With only the index, two runs still lost 10 and 10, and 2 and 17 frames, and lagged by 38 to 103 ms, on a busy host.
+A status still took about 14 ms, to work out twice which logs are kept and which rows are lacking. It now goes by what the copier last found, and looks twice only at logs that are
+live, open or have gaps. That left about 2 ms. One run then lost no frame, and lagged by 28 to 41 ms.
+
+Each production that joined also asked both peers for their index of all productions: 100 answers of 22 kB a second, in the simulator with 70. With over 16 productions, a router now waits 4 ms for each before it asks again.
+
+**Cost.** That wait. Routers still send each other their whole index, every 30 s when all is calm. At 2,560 productions that was some 20 to 30 ms of a control thread, and it grows in proportion.

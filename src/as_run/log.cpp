@@ -8,6 +8,12 @@ namespace {
 
 constexpr Duration kReviewEvery = 1s;
 
+/// Whether it has ended, follows a known volume or none, and all its rows are held.
+bool is_closed(const Volumes& volumes, const Volume& volume, const RowRuns& held, ShowTime now) {
+  return volume.has_ended && (volume.head.previous == VolumeId{} || volumes.contains(volume.head.previous)) &&
+         volume.gaps(held, now).empty();
+}
+
 std::set<CommandId> commands_with_cuts(const ScheduleState& state) {
   std::set<CommandId> commands;
   for (const auto& [id, output] : state.outputs) {
@@ -204,16 +210,28 @@ bool AsRunLog::has_all_from(const Routers& keepers,
 
 void AsRunLog::add_status(Status& status) const {
   const Holdings own = holdings();
-  const std::vector<Wanted> lacking = wanted(own);
   const auto has_unknown_past = [&](const auto& each) {
     const Volume& volume = each.second;
     return each.first == volume.head.root && !volume.is_past_known && followed(volume.production) != nullptr;
   };
-  const bool has_all =
-      on_disk_ && peers_.have_all_been_asked() && lacking.empty() &&
-      std::ranges::none_of(volumes_.all(), has_unknown_past) &&
-      std::ranges::all_of(kept_by(*show_, volumes_.all(), node_.self().id),
-                          [&](const std::string& production) { return is_whole(production, own, lacking); });
+  // A month of past productions leaves thousands of logs, of which nearly all need no second look.
+  const auto are_all_whole = [&] {
+    std::set<std::string> live;
+    for (const auto& [id, followed] : followed_) live.insert(show_->name_of(id));
+    std::set<std::string> doubted = live;
+    for (const auto& [id, volume] : volumes_.all()) {
+      if (!(time_ && is_closed(volumes_.all(), volume, own.of(id).rows, *time_)) &&
+          keeps(*show_, volume, node_.self().id))
+        doubted.insert(volume.production);
+    }
+    const std::set<std::string> kept =
+        doubted == live ? live : kept_by(*show_, volumes_.all(), node_.self().id);
+    return std::ranges::all_of(doubted, [&](const std::string& production) {
+      return !kept.contains(production) || is_whole(production, own, {});
+    });
+  };
+  const bool has_all = on_disk_ && peers_.have_all_been_asked() && (!may_lack_rows_ || wanted(own).empty()) &&
+                       std::ranges::none_of(volumes_.all(), has_unknown_past) && are_all_whole();
   status.add("as_run_copying", {}, has_all ? 0 : 1);
   status.add("as_run_cuts_copied_total", {}, static_cast<double>(copier_.rows_copied()));
 }

@@ -12,6 +12,8 @@ constexpr Duration kLongestRest = 30s;
 constexpr Duration kTimeForEachVisit = 250ms;
 constexpr std::size_t kVisitsAtOnce = 12;
 constexpr int kVisitsInLongSilence = 5;
+constexpr int kFewProductions = 16;
+constexpr Duration kRestForAProduction = 4ms;
 
 }  // namespace
 
@@ -25,7 +27,15 @@ void LogPeers::ask_again() {
 
 void LogPeers::ask_again(Id router) {
   Peer& peer = peers_[router];
-  peer = {.missed_visits = peer.missed_visits, .was_asked = peer.was_asked, .was_heard = peer.was_heard};
+  // Each production that joins asks again, and each answer lists them all.
+  const auto productions = std::ssize(node_.show().productions);
+  const MonoTime due =
+      productions > kFewProductions ? peer.asked + productions * kRestForAProduction : MonoTime::min();
+  peer = {.asked = peer.asked,
+          .due = due,
+          .missed_visits = peer.missed_visits,
+          .was_asked = peer.was_asked,
+          .was_heard = peer.was_heard};
   indexes_.erase(router);
   due_ = MonoTime::min();
 }
