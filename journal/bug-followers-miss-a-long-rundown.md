@@ -9,6 +9,6 @@
 **Fix.** When an unlocked follower lacks a booking that is under 15 s away, a router puts an entry in its slot. That copies the next 30 s to every follower, room or no room.
 Sharing the room out evenly was not built: it would take back copies that operators have seen. Lifting the limit would let one state reach 17,000 cuts, which every changed tick reads.
 
-**Test.** `Followers.ThatAreAddedUnderALongRundownMissNoBookingThoughThereIsNoRoomForAll`.
+**Test.** `Followers.ThatAreAddedUnderALongRundownMissNoBookingThoughThereIsNoRoomForAll`, with the mutant `near-bookings-need-room`.
 
 **Cost.** Past the limit, a follower lists only its near bookings. The entry is new, so the store's format is 8. Older ticks never ask for it, and replay as they did.

@@ -1,6 +1,7 @@
 #include "schedule/adoption.h"
 
 #include "schedule/actions.h"
+#include "schedule/early_forgetting.h"
 #include "schedule/followers.h"
 #include "show/show.h"
 
@@ -221,7 +222,8 @@ void adopt_whole(ScheduleState& state, FrameNumber tick, const Adopt& adopt) {
       note_loss(*cut, cut->first >= open ? broken : broken_in_the_dark);
   }
   if (std::erase_if(state.outputs, ends) > 0)
-    state.last_commands.forget_outputs([&](Id output) { return !state.outputs.contains(output); });
+    state.last_commands.forget_outputs(
+        [&](Id output) { return output != kOfForgottenAnswers && !state.outputs.contains(output); });
   undo_dark_bookings(state, std::max(open, adopt.cold), adopt.replaced, std::move(broken_in_the_dark));
   std::vector<Sweep> sweeps = sweeps_of(state, adopt.replaced);
   for (const auto& [id, shape] : adopt.outputs) {

@@ -4,6 +4,7 @@
 
 #include "schedule/actions.h"
 #include "schedule/checksum.h"
+#include "schedule/early_forgetting.h"
 #include "schedule/followers.h"
 #include "show/show.h"
 
@@ -27,6 +28,9 @@ void forget_oldest_answers(ScheduleState& state) {
   for (const auto& answer : state.answers) presses.push_back(answer.second.pressed);
   const auto last_to_go = presses.begin() + std::ssize(presses) / 8;
   std::ranges::nth_element(presses, last_to_go);
+  for (const auto& [key, answer] : state.answers) {
+    if (answer.pressed <= *last_to_go) note_early_forgetting(state, key.id, answer.pressed);
+  }
   forget_before(state, *last_to_go + 1);
 }
 

@@ -58,6 +58,53 @@ TEST_F(Queue, ACommandWaitsForTheTurnsThatItNames) {
   EXPECT_THAT(line(), ElementsAre(1, 2, 3));
 }
 
+class FloodedQueue : public Queue {
+ protected:
+  /// As a desk makes it, from a client's number and no date.
+  Command undated(const std::string& sender, std::uint64_t sequence) {
+    Command made = command(++turns, {}, sender);
+    made.id.sequence = sequence;
+    made.order.is_numbered_by_client = true;
+    return made;
+  }
+  void flood(std::size_t commands, bool has_many_senders) {
+    for (std::size_t count = 0; count < commands; ++count) {
+      machine.press(has_many_senders ? std::to_string(count) : "ben", Lock{kOut2, false});
+      machine.tick += count % 100 == 0 ? 1 : 0;
+    }
+  }
+  /// Whether it is kept out of line, and answered `unknown`.
+  bool is_in_doubt(const Command& made) {
+    add(made);
+    const bool is_in_line = std::ranges::count(line(), made.order.turn) > 0;
+    const std::vector<Answer> given = answers(machine.tick);
+    return !is_in_line && given.size() == 1 && given[0].result == Result::kUnknown;
+  }
+
+  std::uint64_t turns = 0;
+};
+
+TEST_F(FloodedQueue, AnUndatedRetryWhoseAnswerIsForgottenIsUnknownAndCutsNoMore) {
+  commit({undated("anna", 7)});
+  flood(kMaxAnswers + 400, false);
+  machine.adopt({{kOut1, {camera(1)}}, {kOut2, {camera(2)}}}, machine.tick);
+  machine.tick += kAnswerLifeFrames / 2;
+  flood(1, false);
+  EXPECT_TRUE(is_in_doubt(undated("anna", 7)));
+  EXPECT_FALSE(is_in_doubt(undated("anna", 8)));
+  EXPECT_FALSE(is_in_doubt(undated("carl", 7)));
+  machine.tick += kAnswerLifeFrames / 2;
+  EXPECT_FALSE(is_in_doubt(undated("anna", 1)));
+}
+
+TEST_F(FloodedQueue, SoItIsAmongMoreSendersThanAreKeptApart) {
+  flood(7 * kMaxAnswers, true);
+  commit({undated("anna", 7)});
+  flood(kMaxAnswers + 400, false);
+  EXPECT_TRUE(is_in_doubt(undated("anna", 7)));
+  EXPECT_LT(machine.state.last_commands.size(), 6 * kMaxAnswers);
+}
+
 TEST_F(Queue, OneThatOnlyAPeerHasOfferedIsNotInLine) {
   queue.find_or_add(now, progress(), command(1));
   EXPECT_THAT(line(), IsEmpty());

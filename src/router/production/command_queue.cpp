@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "schedule/checksum.h"
+#include "schedule/early_forgetting.h"
 #include "show/show.h"
 
 namespace framelock {
@@ -60,7 +61,7 @@ std::optional<Remembered> outcome_of(const ScheduleProgress& schedule, const Pen
   if (const Remembered* first = first_answer(state, pending.key, pending.command))
     return is_intact(*first) ? std::optional(*first) : std::nullopt;
   // `unknown` promises nothing, so it waits for no disk.
-  if (pressed < state.remembers ||
+  if (pressed < state.remembers || may_retry_forgotten(state, pending.command) ||
       (pending.command.may_be_misread && is_in_use(state, pending.key.id, pressed)))
     return Remembered{pressed, schedule::kNoTick, Result::kUnknown, Reason::kForgotten};
   // Such a command leaves no trace in the state.
