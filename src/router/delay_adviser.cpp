@@ -23,7 +23,10 @@ void DelayAdviser::add(MonoTime now, Id venue_or_output, Duration delay, const A
   subject.hour.add(now, advice.clean);
 }
 
-void DelayAdviser::report(MonoTime now, const Show& show, Status& status) const {
+void DelayAdviser::report(MonoTime now, const Show& show, Status& status) {
+  std::erase_if(subjects_, [&](const auto& each) {
+    return !show.outputs.contains(each.first) && !show.sites.contains(each.first);
+  });
   for (const auto& [id, subject] : subjects_) {
     const Labels::value_type name{show.outputs.contains(id) ? "output" : "venue", show.name_of(id)};
     if (const auto shortfall = subject.shortfall.get(now))

@@ -12,7 +12,8 @@ namespace framelock {
 class DelayAdviser {
  public:
   void add(MonoTime now, Id venue_or_output, Duration delay, const Advice& advice);
-  void report(MonoTime now, const Show& show, Status& status) const;
+  /// It forgets what has left the show.
+  void report(MonoTime now, const Show& show, Status& status);
 
  private:
   /// The greatest value of the last `kSteps` steps.

@@ -24,6 +24,24 @@ constexpr Duration kCutsAhead = kMaxDelay + 2s;
 /// Rejoining takes a moment, but someone must learn that it was needed.
 constexpr Duration kMendedAlarmLasts = 10min;
 
+/// Whether the later list differs only in its settings, and in having dropped cuts that are over.
+bool airs_the_same(const std::map<Id, OutputCuts>& later, const std::map<Id, OutputCuts>& earlier) {
+  const auto is_same_cut = [](const Cut& one, const Cut& other) {
+    return one.frame == other.frame && one.cameras == other.cameras && one.under == other.under;
+  };
+  const auto is_same_standby = [](const Standby& one, const Standby& other) {
+    return one.camera == other.camera && one.first == other.first;
+  };
+  return std::ranges::equal(later, earlier, [&](const auto& one, const auto& other) {
+    const OutputCuts& made = one.second;
+    const OutputCuts& was = other.second;
+    return one.first == other.first && made.first_frame == was.first_frame &&
+           std::ranges::equal(made.standby, was.standby, is_same_standby) &&
+           made.cuts.size() <= was.cuts.size() &&
+           std::equal(made.cuts.rbegin(), made.cuts.rend(), was.cuts.rbegin(), is_same_cut);
+  });
+}
+
 /// What is in doubt, the way to lose nothing, and what an order would do.
 std::string explain(schedule::Doubt doubt) {
   if (doubt == schedule::Doubt::kAhead) {
@@ -329,9 +347,7 @@ void ProductionMember::update_cut_list(bool standby_changed) {
   if (!standby_changed && state.changed == cut_list_changed_ && airable.last < cut_list_expires_ &&
       present + rate.frames_in(kCutsAhead) < cut_list_ends_)
     return;
-  // A state that has just changed was checked then. The last list was made from one that was sound.
-  if (std::exchange(cut_list_changed_, state.changed) == state.changed && !member_.check_memory())
-    return update_cut_list(false);
+  const bool has_changed = std::exchange(cut_list_changed_, state.changed) != state.changed;
   cut_list_expires_ = cut_list_ends_ = kForever;
 
   std::map<Id, OutputCuts> outputs;
@@ -354,6 +370,10 @@ void ProductionMember::update_cut_list(bool standby_changed) {
   }
   commands_.add_standby(outputs);
   fallbacks_.add_standby(outputs);
+  // A state that has just changed was checked then, and the last list was made from one that was sound. A
+  // check reads every booking, and a new show makes every production's list again.
+  if (!has_changed && !airs_the_same(outputs, *cut_list_.outputs) && !member_.check_memory())
+    return update_cut_list(false);
   cut_list_.outputs = std::make_shared<const std::map<Id, OutputCuts>>(std::move(outputs));
 }
 

@@ -147,10 +147,15 @@ std::optional<std::string> waiting_take_on(const std::string& output, const Outp
 
 void object_to_change(const OutputChange& change, const OutputState& held, FrameNumber from, bool is_off_air,
                       std::vector<std::string>& objections) {
+  std::set<Sources> harmless;  // A long rundown books the same few sources again and again.
   for (auto at = cut_in_force(held.cuts, from - 1); at != held.cuts.end(); ++at) {
     const auto& [frame, cut] = *at;
     if (frame >= from && cut.is_booking()) {
-      change.object_to(cut.on_its_levels(cut.cameras), booking_of(frame, cut), objections);
+      const Sources named = cut.on_its_levels(cut.cameras);
+      if (harmless.contains(named)) continue;
+      const std::size_t before = objections.size();
+      change.object_to(named, booking_of(frame, cut), objections);
+      if (objections.size() == before) harmless.insert(named);
     } else if (is_off_air) {
       change.object_to_named(change.on_ending_levels(cut.cameras), "on air", objections);
     } else {
