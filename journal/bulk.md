@@ -27,7 +27,15 @@ Three restarts then lost 0, 22 and 0 frames, and the other routers' worst lag fe
 **Numbers.** Encoding a ledger of 1,000 bookings took about 11 ns a byte in that profile, which is what the simulator now charges. The budget allows 25.
 In the simulator, 70 ledgers of 103 kB each cross once at a restart, and the router votes after 1.6 s. Pictures are back 2.6 s after a power cut.
 
+The finder's script gave 1,166 lost frames after that, while the host was stealing so much that calm spells lost frames too, and 0 once it was quieter. At a tenth of the size it lost one frame on each output in one restart, and none in four more.
+Pictures were back 3.3, 3.9 and 3.8 s after a power cut, on four cores that six nodes shared.
+
+**Other events, under 70 rundowns.** A pause of 8 s, a kill, an empty disk and a desk's restart lost no frame, in one run each. A new file stopped the routers for 64 to 79 ms, and lost 0 and 70 frames.
+Each production judged every booking anew, only to warn of a forced file, and checked its whole state before making its list of cuts again. It now judges each distinct source once, and checks only if the list would air something new.
+That left 18 ms for an addition and 30 for a removal, with no frame lost. Nor was one when all 70 aired a booking on the same frame. No test times these.
+
 **What is left.**
+- With 16 stills of 15.9 MiB, `apply` took 45 s, and 30 s for the next small change. Each node held 2 to 2.9 GiB, and a router voted 5.1 s after its restart, where 3 are promised. One frame was lost. By reading, a start copies and hashes every still several times. That was not attempted.
 - One ledger is still encoded and read in one go. At every limit at once, with names of 200 bytes and 24 levels, it has several MB, and would hold a thread for longer than the silence.
 - Operators' commands are not paced. One client that changes 70 large states in the same tick still makes a long turn.
 - A fetch keeps up to 16 pieces on their way only while none is late. On a lossy line it is as slow as before, and is now waited for.
