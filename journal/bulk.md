@@ -24,6 +24,10 @@ to check the memory, for the new checksum, and for the desks' view. The router's
 does the same. So routers' own entries are now spread over ticks, about two large states in each, and each production does its periodic checks at a moment of its own.
 Three restarts then lost 0, 22 and 0 frames, and the other routers' worst lag fell from 78 ms to 23. During the second, the host stole 2.2 s of the four cores' 20.
 
+**A regression.** The test of this fix put six such productions on three hubs, 80 ms apart with 2% loss. They were live 3.7 to 4.0 s after a power cut, where 6.0.0 took 2.0.
+Nearly every piece loses a packet there and is late, so the window stayed at one, and the ledgers crossed one after the other. Between sites, each fetch may now begin beside the others, at the same pace as any further piece.
+In the simulator, 24 such productions went from 4.6 s to 2.9.
+
 **Numbers.** Encoding a ledger of 1,000 bookings took about 11 ns a byte in that profile, which is what the simulator now charges. The budget allows 25.
 In the simulator, 70 ledgers of 103 kB each cross once at a restart, and the router votes after 1.6 s. Pictures are back 2.6 s after a power cut.
 
@@ -38,4 +42,4 @@ That left 18 ms for an addition and 30 for a removal, with no frame lost. Nor wa
 - With 16 stills of 15.9 MiB, `apply` took 45 s, and 30 s for the next small change. Each node held 2 to 2.9 GiB, and a router voted 5.1 s after its restart, where 3 are promised. One frame was lost. By reading, a start copies and hashes every still several times. That was not attempted.
 - One ledger is still encoded and read in one go. At every limit at once, with names of 200 bytes and 24 levels, it has several MB, and would hold a thread for longer than the silence.
 - Operators' commands are not paced. One client that changes 70 large states in the same tick still makes a long turn.
-- A fetch keeps up to 16 pieces on their way only while none is late. On a lossy line it is as slow as before, and is now waited for.
+- One long fetch keeps up to 16 pieces on their way only while none is late. On a lossy line it is as slow as before, and is now waited for.

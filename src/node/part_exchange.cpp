@@ -155,10 +155,17 @@ MonoTime PartExchange::ask(MonoTime now, Id id, Source& source) {
       wake = std::min(wake, *piece.asked + patience);
     }
   }
+  // Loss closes the window too, and short fetches would then take several round trips each, one after the
+  // other. So between sites each may begin beside the others, unless the line has stopped bringing anything.
+  const bool may_overlap =
+      time_for(id, kPieceBytes) > 0ns &&
+      std::ranges::none_of(source.fetches, [](const auto& each) { return each.lock()->failures > 1; });
   for (const auto& each : source.fetches) {
-    for (PartFetch::Piece& piece : first_pieces(*each.lock())) {
+    PartFetch& fetch = *each.lock();
+    for (PartFetch::Piece& piece : first_pieces(fetch)) {
       if (piece.asked || piece.bytes) continue;
-      if (on_their_way >= source.window) return wake;
+      const bool is_its_due = &piece == &fetch.pieces.front() || fetch.pieces.size() <= 2;
+      if (on_their_way >= (may_overlap && is_its_due ? kWidestWindow : source.window)) break;
       if (on_their_way > 0 && now < source.next_ask) return std::min(wake, source.next_ask);
       node_.keep(now, id, Attention::kSteady);
       node_.send(now, id, Topic::kPartRequest, piece.request);

@@ -136,14 +136,14 @@ TEST(LargeSchedules, APowerCutIsShortAndARestartCostsNoFrameAndSendsEachLedgerAt
   EXPECT_LT(restart.copies, 2);
 }
 
-TEST(LargeSchedules, TheyCrossFarAndLossyLinesInTheEnd) {
+TEST(LargeSchedules, TheyCrossFarAndLossyLinesSideBySide) {
   Rundowns show(24,
                 R"({ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 })",
-                "delay_ms = 80, loss = 0.02", 20s);
-  ASSERT_LT(show.switch_on(), 20s);
+                "delay_ms = 80, loss = 0.02", 4s);
+  ASSERT_LT(show.switch_on(), 4s);
   const auto restart = show.restart("b/r1");
   EXPECT_EQ(restart.lost_frames, 0);
-  EXPECT_LT(restart.until_it_votes, 15s);
+  EXPECT_LT(restart.until_it_votes, 3s);
 }
 
 }  // namespace
