@@ -14,6 +14,8 @@ struct VersionRequest {};
 struct PartRequest {
   PartName part;
   std::uint64_t offset = 0;
+
+  bool operator==(const PartRequest&) const = default;
 };
 
 /// Topic::kPart.
@@ -33,7 +35,8 @@ struct ApplyRequest {
 /// Topic::kApplyAnswer.
 struct ApplyReply {
   FileKey file{};
-  ApplyAnswer answer;  ///< Without frames.
+  ApplyAnswer answer;       ///< Without frames.
+  bool is_pending = false;  ///< There is no answer yet, since productions are still being asked.
 };
 
 inline constexpr std::string_view kNotSigned = "the file is not signed with this show's key";
@@ -71,6 +74,7 @@ struct EraRequest {
   Ticket ticket{};              ///< That one, once it is on disk.
   bool is_ordered = false;      ///< An engineer has ordered a start since `era`.
   Id survivor{};                ///< As in that StartOrder.
+  std::uint64_t has_won = 0;    ///< The voters have shut out the eras before this one.
 };
 
 /// Topic::kEra.
@@ -78,6 +82,7 @@ struct EraReply {
   Id production{};
   Era era;                   ///< The latest on record. Its number is zero if there is none.
   std::uint64_t called = 0;  ///< The one for which tickets are wanted, if any.
+  bool wants_bid = false;    ///< That era lacks only the voters' promise.
 };
 
 /// Topic::kAdoptionRequest.
@@ -93,6 +98,8 @@ struct Adopted {
 /// Topic::kAdoption.
 struct AdoptionReply {
   std::map<Id, Adopted> productions;
+  /// Those that wait for a newer version to reach a node, while it is on its way there.
+  std::set<Id> held_up;
 };
 
 }  // namespace framelock

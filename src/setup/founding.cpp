@@ -84,9 +84,10 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
     write_once(note, encode(first));
   }
   sync_folder(secrets);  // A note that was there may be from a write that failed.
-  const std::optional<ShowFile> first = read_note(note);
+  std::optional<ShowFile> first = read_note(note);
   if (!first || !is_approved(*first, key.id, key.key.public_key()))
     throw InputError(note.string() + ": cannot be read, or is damaged");
+  sign(*first, key.id, key.key);  // An earlier release may have begun it, whose signature a desk refuses.
   return *first;
 }
 
@@ -138,7 +139,7 @@ void replace_show_key(const Show& show) {
   if (node == show.node_order.end())
     throw InputError(show.secrets.string() + ": has no bundle that others derive from; copy a router's here");
   const bool was_lost = !has_show_key(show.secrets);
-  draw_show_key(show.secrets, load_identity(show, show.nodes.at(*node)).id);
+  draw_show_key(show.secrets, load_identity(show, show.nodes.at(*node)));
   if (was_lost) finish_founding(show.secrets);  // Its note may have been lost with it.
 }
 
