@@ -9,7 +9,10 @@
 **Fix.** A token's counts hold only within a **series**. A folder's second show begins another. So does a forced order that lacks the newest version, unless the node that has it reports the same `show_endings_hash`.
 A name that any file but the first brings counts as having ended once, and a token that is issued ahead for it says so.
 
-**Test.** `Succession.*`, `ReusedNames.ATokenOfAProductionThatEndedUncounted*`, `LiveApply.BecomesAnotherShow*`, `LiveRestore.ThatIsForced*`, and the mutant `tokens-outlast-their-series`.
+The test of this fix found that it broke a token that was issued before the founding, for a production that a later file brings. The founding now notes such names from the folder's tokens.
+One that was issued before the founding on another machine must still be issued again.
+
+**Test.** `Succession.*`, `ReusedNames.ATokenOfAProductionThatEndedUncounted*`, `EarlyToken.*`, `LiveApply.BecomesAnotherShow*`, `LiveRestore.ThatIsForced*`, and the mutant `tokens-outlast-their-series`.
 
 **Cost.** A new series ends live tokens that name a production too. Both commands say so first. A token that an earlier release issued ahead, for a name that the show had never had, must be issued again.
 Versions and tokens have one more member each.

@@ -11,7 +11,9 @@ an ended team's token cut the next team's match, a receiver had lost an NMOS con
 If the later version's catalogue is on a lost hub, the order keeps the file at hand, with the later one's numbers and endings.
 `start` refuses if a gateway or receiver has a later version still. It also works with no backup, so the manual has one way to restore. A plain `apply` is refused at a catalogue that runs behind the folder's note.
 
-**Test.** `Succession.*`, `LiveRestore.CarriesOnFromTheNewestVersion`, and the mutants `an-order-builds-on-the-backup` and `a-hub-takes-back-its-old-numbers`.
+The test of this fix restored the folder too, and started no gateway or receiver, so nothing told of the later version. `start` now waits for one, without which nothing airs anyway, and a forced order then ends the named tokens.
+
+**Test.** `Succession.*`, `LiveRestore.*`, and the mutants `an-order-builds-on-the-backup` and `a-hub-takes-back-its-old-numbers`.
 
 **Cost.** `start` in a folder that is out of date needs the right folder, or `apply --force --start-catalogue`. The note is as large as the stills.
 A note of 6.0.0 has no stills, so an order on it takes the backup's, until the next `apply`.

@@ -22,7 +22,9 @@ void bind_to_productions(Grant& grant, const Pins& in_force) {
   for (const auto* names : {&grant.productions, &grant.watches}) {
     for (const std::string& name : *names) {
       if (name == kEveryProduction) continue;
-      if (const std::uint32_t ended = endings_before(in_force, id_of(name)); ended > 0)
+      // Before the founding a zero is written too, which tells the founding to expect the name.
+      if (const std::uint32_t ended = endings_before(in_force, id_of(name));
+          ended > 0 || in_force.routers.empty())
         grant.endings[name] = ended;
       grant.series = in_force.token_series;
     }

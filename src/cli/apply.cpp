@@ -311,13 +311,16 @@ void refuse_if_rolled_back(const DeskClient& desk, std::uint64_t noted) {
 /// An order that must do without the newest version ends the tokens that this may have ended. Returns what to
 /// say of that.
 std::vector<std::string> do_without_lost_version(const DeskClient& desk, Version& known) {
+  const bool is_witnessed = hears_gateway_or_receiver(desk);
   const std::optional<LostVersion> lost = find_lost_version(desk, known);
-  if (!lost && known.number > 0) return {};
-  const std::string newest =
-      lost ? fmt::format("version {}, which {} has", lost->number, lost->holder) : "any version";
+  if (!lost && known.number > 0 && is_witnessed) return {};
+  const std::string newest = lost ? fmt::format("version {}, which {} has", lost->number, lost->holder)
+                             : known.number > 0
+                                 ? "any later version that the silent gateways and receivers have"
+                                 : "any version";
   std::vector<std::string> lines{
       fmt::format("does without {}, so check the panels' numbers afterwards", newest)};
-  if (lost && !lost->has_other_endings) return lines;
+  if (lost && is_witnessed && !lost->has_other_endings) return lines;
   std::random_device random;
   known.file.pins.token_series = std::uniform_int_distribution<std::uint64_t>(1)(random);
   lines.emplace_back(
@@ -501,6 +504,13 @@ void order_catalogue_if_it_waits(const DeskClient& desk, const std::string& prod
   Version version = !at_desk     ? noted.value()
                     : takes_back ? taken_back(*at_desk, noted)
                                  : newest_of(*at_desk, noted);
+  if (!hears_gateway_or_receiver(desk)) {
+    refuse(
+        {"the catalogue needs an order too, and no gateway or receiver answers, so a later version than "
+         "this folder's may be in use"},
+        "Start one that was in the show. If none is left, `framelock apply FILE --force --start-catalogue` "
+        "does without them.\n");
+  }
   if (const std::optional<LostVersion> lost = find_lost_version(desk, version)) {
     refuse({fmt::format("the catalogue needs an order too, and {} has version {}, which this desk and this "
                         "folder lack",

@@ -123,6 +123,18 @@ std::optional<LostVersion> find_lost_version(const DeskClient& desk, const Versi
   return lost;
 }
 
+bool hears_gateway_or_receiver(const DeskClient& desk) {
+  const auto is_one = [](const json& node) {
+    return node["up"] == true && node["role"] != "router" && node["role"] != "desk";
+  };
+  for (const MonoTime deadline = real_platform().now() + kSpreadPatience; real_platform().now() < deadline;) {
+    const json status = json::parse(desk.get("/v1/status?metric=none").body);
+    if (std::ranges::any_of(status["nodes"], is_one)) return true;
+    std::this_thread::sleep_for(300ms);
+  }
+  return false;
+}
+
 bool may_start_catalogue(const DeskClient& desk, const Version& version) {
   const json status = json::parse(desk.get("/v1/status?metric=none").body);
   const ShowPtr show = read_show(version, {desk.show_file()});

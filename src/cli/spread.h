@@ -24,6 +24,8 @@ struct LostVersion {
 };
 /// Empty if no node that answers holds a later one than `known`.
 std::optional<LostVersion> find_lost_version(const DeskClient& desk, const Version& known);
+/// Whether any gateway or receiver answers. Only they can tell of a version that the backups lack.
+bool hears_gateway_or_receiver(const DeskClient& desk);
 /// Whether two of that version's routers for the catalogue answer the desk.
 bool may_start_catalogue(const DeskClient& desk, const Version& version);
 /// Routers know from their stores which file added each production. This

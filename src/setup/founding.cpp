@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "access/token_file.h"
 #include "migration/notes.h"
 #include "setup/home.h"
 #include "show/bundle_file.h"
@@ -35,6 +36,19 @@ bool has_note(const fs::path& secrets, std::string_view state) try {
 ShowFile before_first(const fs::path& file, const ShowIdentity& show, const NameService& names) {
   const ShowPtr plain = read_show({.file = pack_show_without_stills(file, nullptr, names)}, {file});
   return {.pins = migration::read_old_pins(state_folder(file), *plain), .show_key = show.key};
+}
+
+/// A token may have been issued ahead, for a production that only a later file will bring. Its name is then
+/// known to have had no other.
+void expect_productions(const fs::path& file, const fs::path& secrets, const NameService& names,
+                        Pins& pins) try {
+  const Pins first = pack_show_without_stills(file, nullptr, names).pins;
+  for (const auto& [hash, grant] : read_token_file(secrets).in_force()) {
+    for (const auto& [name, endings] : grant.endings) {
+      if (endings == 0 && !first.routers.contains(id_of(name))) pins.endings[id_of(name)] = 0;
+    }
+  }
+} catch (const InputError&) {  // A damaged token file must not hold up the founding.
 }
 
 /// Does nothing if it is there already.
@@ -78,6 +92,7 @@ ShowFile begin_founding(const fs::path& file, const fs::path& secrets, const Sho
   if (!fs::exists(note)) {
     ShowFile before = before_first(file, key.identity(), names);
     before.pins.token_series = first_token_series(secrets, key.id);
+    expect_productions(file, secrets, names, before.pins);
     ShowFile first = pack_show(file, &before, names);
     first.approval = {.by = by};
     sign(first, key.id, key.key);
