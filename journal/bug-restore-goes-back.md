@@ -16,4 +16,4 @@ The test of this fix restored the folder too, and started no gateway or receiver
 **Test.** `Succession.*`, `LiveRestore.*`, and the mutants `an-order-builds-on-the-backup` and `a-hub-takes-back-its-old-numbers`.
 
 **Cost.** `start` in a folder that is out of date needs the right folder, or `apply --force --start-catalogue`. The note is as large as the stills.
-A note of 6.0.0 has no stills, so an order on it takes the backup's, until the next `apply`.
+A note of 6.0.0 has no stills, so an order on it takes the folder's pictures, or else the backup's. The first draft took only the backup's, and with no backup had none.

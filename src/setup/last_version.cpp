@@ -22,6 +22,19 @@ std::optional<Version> read_note(const fs::path& note) try {
   return std::nullopt;
 }
 
+/// Release 6.0.0 noted a version without its stills. The folder has the pictures that it applied.
+void read_stills(const fs::path& file, Version& version) {
+  const ShowPtr show = read_show(version, {file});
+  for (const auto& [id, still] : show->stills) {
+    if (still.file.empty()) continue;
+    try {
+      const std::string bytes = read_text_file(still.file);
+      version.file.stills[still.name].assign(bytes.begin(), bytes.end());
+    } catch (const std::runtime_error&) {  // Routers raise an alarm for one that they lack.
+    }
+  }
+}
+
 }  // namespace
 
 void note_version(const fs::path& secrets, Version version) try {
@@ -43,7 +56,9 @@ std::optional<Version> last_known_version(const fs::path& file, const Show& show
         noted && (!last || noted->number > last->number))
       last = std::move(noted);
   }
-  return last && !why_unreadable(*last, file) ? last : std::nullopt;
+  if (!last || why_unreadable(*last, file)) return std::nullopt;
+  if (last->file.stills.empty()) read_stills(file, *last);
+  return last;
 } catch (const std::runtime_error&) {
   return std::nullopt;  // The key is damaged.
 }

@@ -38,7 +38,7 @@ Version newest_of(const Version& at_hand, const std::optional<Version>& noted) {
   Version version = *noted;
   if (at_hand.file.pins.token_series == noted->file.pins.token_series)
     keep_endings(version.file.pins, at_hand.file.pins);
-  // Release 6.0.0 noted a version without its stills.
+  // Release 6.0.0 noted none, and the folder may lack the pictures too.
   if (version.file.stills.empty()) version.file.stills = at_hand.file.stills;
   return version;
 }

@@ -2,6 +2,7 @@
 
 #include "access/grant_in_show.h"
 #include "access/token_file.h"
+#include "setup/last_version.h"
 #include "show/secrets.h"
 #include "show/shows.h"
 #include "support/command.h"
@@ -27,6 +28,21 @@ TEST(EarlyToken, IsForTheFirstProductionOfItsNameThoughOnlyALaterFileBringsThat)
   EXPECT_TRUE(may_cut_after(news));
   may_cut_after("");
   EXPECT_FALSE(may_cut_after(news));
+}
+
+TEST(NotedVersion, NeverGoesBackAndHasTheFoldersStillsIfItWasNotedWithout) {
+  const Scratch scratch;
+  const auto file = scratch.write("show.toml", small_show() + "fallback = \"slate.png\"\n");
+  scratch.write("slate.png", "a picture");
+  const ShowPtr show = load_show(file);
+  const ShowKey key = draw_show_key(show->secrets);
+  const ShowFile whole = pack_show(file, nullptr);
+  ASSERT_EQ(whole.stills.size(), 1);
+  Version noted{key.id, 5, whole};
+  noted.file.stills.clear();
+  note_version(show->secrets, noted);
+  note_version(show->secrets, {key.id, 4, pack_show_text(small_show())});
+  EXPECT_EQ(last_known_version(file, *show), (Version{key.id, 5, whole}));
 }
 
 }  // namespace
