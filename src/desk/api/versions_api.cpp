@@ -55,7 +55,8 @@ void VersionsApi::post(const http::Request& request, const Grant& grant, const h
   std::optional<ShowFile> file = decode<ShowFile>(Buffer(request.body.begin(), request.body.end()));
   if (!file || file->text.empty())
     reject("body", "it must be a signed show file, as `framelock apply` makes it");
-  if (file->approval.signers_version < kWireVersion) {
+  // The routers say what is wrong with a file that nobody has signed.
+  if (file->approval.signers_version < kWireVersion && file->approval.signature != Signature{}) {
     const Show& show = *context_.desk_handle.show();
     return reply(http::json_response(
         200, report_answer(show, {ApplyResult::kRefused, show.version, {kEarlierProgram}})));
