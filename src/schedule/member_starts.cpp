@@ -15,6 +15,15 @@ constexpr Duration kWaitForClocks = 2s;
 /// A generation whose seats the show's nodes rule out has this long to meet the other, and prevail.
 constexpr Duration kTimeToPrevail = 5s;
 constexpr Duration kThirdDroppedOutAfter = 500ms;
+/// Copying a ledger is so much quicker than encoding it.
+constexpr std::size_t kCopiesPerEncoding = 2;
+
+/// A router that never stopped, and that saw the third drop out before its partner, is the witness in place
+/// of a silent desk, if the partner's disk is as it was left or nobody could give an order. The disk's own
+/// word is not enough, since a snapshot of a machine's memory brings that back too.
+bool may_stand_in_for_desks(const DesksWord& desks, const Standing& partner) {
+  return desks.are_all_silent || (partner.starting && partner.starting->is_unbroken && !desks.may_see_it_run);
+}
 
 }  // namespace
 
@@ -56,6 +65,7 @@ void Member::begin_life() {
   is_in_generation_ = false;
   closing_.reset();
   slots_ = Slots(self_, ledger_.next);
+  drop_parcels();
   founding_.forget_try();
   applicant_ = {};
 }
@@ -86,11 +96,16 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
     if (auto ledger = applicant_.poll(standing(now), callers_))
       return enter(now, *std::move(ledger), effects);
   }
-  // With no desk to ask or to give an order, a router that never stopped is the witness.
   Conditions witnessed = conditions;
-  witnessed.desks.is_whole |= conditions.desks.are_all_silent && callers_.of(last_partner_) != nullptr;
-  const Founding::Outcome outcome =
-      founding_.poll({now, setup_, witnessed, standing(now), ledger_, callers_});
+  if (const Caller* partner = callers_.of(last_partner_))
+    witnessed.desks.is_whole |= may_stand_in_for_desks(conditions.desks, partner->standing);
+  const auto take_time_to_copy = [&] {
+    if (!post_.has_time(now)) return false;
+    post_.charge(now, weight_of(state()) / kCopiesPerEncoding);
+    return true;
+  };
+  const Founding::Outcome outcome = founding_.poll(
+      {now, setup_, witnessed, standing(now), ledger_, callers_, post_.is_fetching(now), take_time_to_copy});
   if (const Proposal* proposal = founding_.proposal())
     papers_.number = std::max(papers_.number, proposal->generation.number);
   if (outcome == Founding::Outcome::kWaits) return;
@@ -126,6 +141,7 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
     if (earlier[peer].node == seat.node) peers_[peer].third_hop = earlier[peer].third_hop;
   }
   callers_.forget_ledgers();
+  drop_parcels();
   founding_.finish();
   applicant_ = {};
   starting_since_.reset();
@@ -237,9 +253,9 @@ bool Member::must_start_with(MonoTime now, const DesksWord& desks, const Standin
     const bool had_outlasted_third =
         place != self_ && !peers_[place].third_hop.up &&
         peers_[third_of(self_, place)].heard + kThirdDroppedOutAfter + silence() < peers_[place].heard;
-    if (had_outlasted_third && desks.are_all_silent) last_partner_ = partner.life;
+    if (had_outlasted_third && may_stand_in_for_desks(desks, partner)) last_partner_ = partner.life;
   }
-  if (partner.starting && !desks.lets_two_start(partner.starting->is_unbroken) && last_partner_ == kNoLife) {
+  if (partner.starting && !desks.lets_two_start() && last_partner_ == kNoLife) {
     doubt_of_partner_ = desks.is_awaited ? Doubt::kNone : Doubt::kDeskMissing;
     return false;
   }

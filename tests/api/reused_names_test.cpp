@@ -19,7 +19,7 @@ class ReusedNames : public testing::Test {
   }
   /// Its hash is its operator's name.
   void issue(Grant grant) {
-    bind_to_productions(grant, file.pins.endings);
+    bind_to_productions(grant, file.pins);
     grants[grant.name] = grant;
     follow();
   }
@@ -56,6 +56,15 @@ TEST_F(ReusedNames, EachTeamHasOnlyItsOwnProduction) {
   EXPECT_THAT(who_sees_the_gallery(), ElementsAre("engineer"));
   EXPECT_THAT(std::string(desk.lapse_of("early")), HasSubstr("earlier production"));
   EXPECT_THROW(desk.admit(MonoTime(), "early", 1), ApiError);
+}
+
+TEST_F(ReusedNames, ATokenOfAProductionThatEndedUncountedIsNotForTheNext) {
+  grants["before"] = {"before", {"gallery"}};
+  apply(false);
+  EXPECT_THAT(who_sees_the_gallery(), ElementsAre("before"));
+  issue({"after", {"gallery"}});
+  apply(true);
+  EXPECT_THAT(who_sees_the_gallery(), ElementsAre("after"));
 }
 
 TEST_F(ReusedNames, ATokenKeepsItsOtherProductions) {
