@@ -113,6 +113,7 @@ bool LimitFinder::is_tight(MonoTime now) const {
 }
 
 void LimitFinder::compare_with_probes(const Sample& sample) {
+  if (!is_at_work()) follows_queue_ = sample.least_loss >= kLeastLoss && (follows_queue_ || sample.has_queue);
   if (sample.least_loss < kLeastLoss || (sample.has_queue && trial_ == Trial::kNone)) {
     lossy_samples_ = 0;
   } else if (lossy_samples_++ == 0) {

@@ -54,6 +54,8 @@ class LimitFinder {
   bool is_at_work() const { return rate_ || trial_ != Trial::kNone; }
   bool sends_singly() const { return trial_ == Trial::kSingly || has_lost_batches(); }
   bool has_found_policer() const { return rate_ && trial_ == Trial::kNone; }
+  /// The loss that led to the limit began beside a queue. One that stands comes to pass for the usual delay.
+  bool follows_queue() const { return follows_queue_; }
   bool has_lost_batches() const { return singly_until_.has_value(); }
   /// The rate has no room for the load that met the policer, nor for spare protection on the present one.
   bool is_tight(MonoTime now) const;
@@ -75,6 +77,8 @@ class LimitFinder {
 
   int lossy_samples_ = 0;           ///< In a row.
   double expected_probe_loss_ = 0;  ///< If they fared as media does.
+
+  bool follows_queue_ = false;
 
   Trial trial_ = Trial::kNone;
   double loss_before_ = 0;  ///< Before the trial, or before the cuts.

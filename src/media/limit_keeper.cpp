@@ -330,11 +330,11 @@ void LimitKeeper::report(Status& status) const {
                 std::min(stated_rate(id, path), found));
     }
     if (!finder.has_found_policer() && !finder.has_lost_batches()) continue;
+    const char* cause = finder.follows_queue() ? "is full, and has dropped media behind a queue"
+                                               : "drops media that comes too fast, as a policer does";
     const std::string trouble =
         finder.has_found_policer()
-            ? fmt::format(
-                  "drops media that comes too fast, as a policer does, so it is paced at {:.0f} Mbit/s.",
-                  mbps_of(finder.rate().value_or(0)))
+            ? fmt::format("{}, so it is paced at {:.0f} Mbit/s.", cause, mbps_of(finder.rate().value_or(0)))
             : "loses packets that leave in batches, so they leave singly. Suspect segmentation offload "
               "(GSO).";
     for (const auto& [id, peer] : watch.peers) {

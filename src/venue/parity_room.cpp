@@ -1,5 +1,6 @@
 #include "venue/parity_room.h"
 
+#include <cmath>
 #include <set>
 
 #include "media/packet.h"
@@ -18,12 +19,21 @@ double mbps_on(const Route& route, const Show& show, const Flow& flow) {
   return flow.mbps * rows / shape.data_rows;
 }
 
+bool has_any_limit(const PathMonitor& monitor, Id hub) {
+  for (Path path = 1; path <= kMaxPaths; ++path) {
+    const LimitKeeper::Room room = monitor.room(hub, path, 1);
+    if (std::isfinite(std::min(room.stated, room.found))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 /// A camera may send less than the show file says, so the file gives only the ratios, and the load is
 /// measured.
 ParityRoom parity_room(const Show& show, const PathMonitor& monitor, Id hub,
                        std::span<const SendOrder> orders) {
+  if (!has_any_limit(monitor, hub)) return {};
   double present = 0;
   double lean = 0;
   double spare = 0;

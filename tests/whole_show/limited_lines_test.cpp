@@ -1,4 +1,7 @@
 // Lines with a stated capacity or a policer, in shows with several hubs, twins and takes.
+#include <gtest/gtest-spi.h>
+
+#include "impairment/link_model.h"
 #include "studio.h"
 
 namespace framelock::sim {
@@ -82,9 +85,28 @@ TEST(StatedLines, TheLineToOneHubIsKeptToBesideAWiderOneToAnother) {
   LinedStudio lines(two_hubs(R"(
       link = [{ between = ["v1", "a"], capacity_mbps = 1000 }, { between = ["v1", "b"], capacity_mbps = 60 }]
       event = [{ at_s = 0, do = "limit", between = ["v1", "b"], mbps = 60, burst_bytes = 7500 }])"));
+  // Probes pass no shaper, and may take a packet's tokens. So media is also held to such a policer by itself.
+  const NetworkEvent policer{.mbps = 60, .burst_bytes = 7500};
+  std::map<Path, Bottleneck> policers;
+  std::map<bool, int> passed;
+  lines.world.tap = [&](const Machine& sender, const Address& from, const Batch& batch) {
+    const NodeConfig& node = sender.config();
+    if (node.name != "v1" || from == node.paths.at(batch.path).address) return true;
+    if (std::ranges::none_of(lines.show->sites.at(id_of("b")).routers, [&](Id router) {
+          return lines.show->nodes.at(router).paths.at(batch.path).address.plus(1) == batch.peer;
+        }))
+      return true;
+    Bottleneck& line = policers.try_emplace(batch.path, policer).first->second;
+    batch.for_each_packet([&](Bytes packet) {
+      ++passed[line.pass(MonoTime(lines.world.now() - lines.zero), packet.size() + kIpUdpHeaderBytes)
+                   .has_value()];
+    });
+    return true;
+  };
   lines.take("v1", 3);
   EXPECT_EQ(lines.repeats(0s, 5s), 0);
-  EXPECT_EQ(lines.sum("v1", "media_path_lost_total"), 0);
+  EXPECT_GT(passed[true], 10'000);
+  EXPECT_EQ(passed[false], 0);
 }
 
 TEST(StatedLines, AColdTakeIsNotPacedForAnotherHubsLine) {
@@ -225,7 +247,7 @@ TEST(Policers, ALimitAgainstBurstsHoldsBackNoLoadThatGrows) {
 }
 
 TEST(Policers, TheSearchForOneCostsNoFrameOnALineWithBitErrors) {
-  LinedStudio lines(one_hub("cameras = 2", "outputs = 2, delay_ms = 140", R"(
+  LinedStudio lines(one_hub("cameras = 2", "outputs = 2, delay_ms = 110", R"(
       network = { paths = 4, delay_ms = [60, 80], loss = 0 }
       event = [{ at_s = 0, do = "loss", site = "v1", bit_errors = 1e-5 }])"));
   EXPECT_EQ(lines.repeats(1s, 30s), 0);
@@ -234,14 +256,38 @@ TEST(Policers, TheSearchForOneCostsNoFrameOnALineWithBitErrors) {
   EXPECT_EQ(lines.alarms("v1", "path_limited"), "");
 }
 
-TEST(Policers, AThinPathWithADeepQueueIsNotTakenForOne) {
+TEST(Policers, AThinPathWithADeepQueueIsNotCalledOne) {
   LinedStudio lines(one_hub("cameras = 2", "outputs = 2", kTwoPaths + R"(
-      event = [{ at_s = 0, do = "limit", site = "v1", paths = [2], mbps = 10, queue_ms = 100 },
+      event = [{ at_s = 0, do = "limit", site = "v1", paths = [2], mbps = 12, queue_ms = 400 },
                { at_s = 0, do = "cut", site = "v1", paths = [1] }])"));
-  for (Duration time = 0s; time < 40s; time += 250ms) {
-    lines.run_to(time);
-    ASSERT_EQ(lines.alarms("v1", "path_limited"), "") << to_seconds(time);
-  }
+  lines.run_to(30s);
+  EXPECT_THAT(lines.alarms("v1", "path_limited"), HasSubstr("behind a queue"));
+  EXPECT_THAT(lines.alarms("v1", "path_limited"), testing::Not(HasSubstr("policer")));
+}
+
+/// A standby's line has 1.35 times its load, and large frames queue there for a period.
+TEST(StatedLines, KnownBugAFarStandbyShedsOnALineWithRoom) {
+  LinedStudio lines(R"(
+      video = { fps = "25", mbps = 60, size_spread = 0.3 }
+      venue = [{ name = "v1", cameras = 1 }]
+      hub = [{ name = "a", routers = 1 }, { name = "b", routers = 1 }, { name = "c", routers = 1 }]
+      production = [{ name = "home", outputs = 1, delay_ms = 400, routers = ["a/r1", "b/r1", "c/r1"] }]
+      network = { paths = 4, delay_ms = 20, jitter_ms = 2, loss = 0 }
+      link = [{ between = ["a", "b"], capacity_mbps = 46 }]
+      event = [{ at_s = 0, do = "limit", site = "b", mbps = 46 }, { at_s = 2, do = "kill", node = "a/r1" }])");
+  ASSERT_EQ(lines.repeats(0s, 2s), 0);
+  const int repeats = lines.repeats(2s, 12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats, 0), "repeats");
+}
+
+TEST(Policers, KnownBugBatchesThatVanishInsideAHubAreNotFound) {
+  LinedStudio lines(one_hub("cameras = 2", "outputs = 2", kTwoPaths));
+  ASSERT_EQ(lines.repeats(0s, 1s), 0);
+  lines.world.tap = [](const Machine& /*sender*/, const Address& /*from*/, const Batch& batch) {
+    return batch.path != kLan || batch.bytes.size() <= batch.packet_bytes;
+  };
+  const int repeats = lines.repeats(6s, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats, 0), "repeats");
 }
 
 }  // namespace

@@ -1,0 +1,33 @@
+# A limit and a queue for each path to each site
+
+## The problem
+6.0.0 had one shaper for each path, under the sender. It had one rate for all hubs, took batches that were already sealed, and knew neither their priority nor their deadline.
+The test of the media plane found five bugs there: [a stated line that was overrun](bug-one-rate-for-all-hubs.md), two ways to be paced for another hub's line, [frames that left late](bug-shaper-sends-late.md), and [twins that sent twice the capacity](bug-twins-overrun-their-line.md).
+
+## Options
+| option | verdict |
+| --- | --- |
+| Keep the shaper under the sender, with a queue for each site and a deadline on each batch. | Not built. It seals and copies what it then drops, and the sender cannot say when a frame has left. |
+| The sender waits for credit, with no other queue. | Not built. One batch serves several hubs and paths, so the thinnest line would hold up all of them. |
+| The sender asks for each lane. A batch with no credit waits unsealed, in a queue for that path and site. | Chosen. Lanes that have credit still share one sealing. One that has waited is sealed again, by itself. |
+| Stamp a packet when it leaves. | Not built. The hub would see no queue, and three of the gateway's signs rest on that. Packets bear the time of their turn, as before. |
+
+The control thread publishes the limits of every site at once, and not only of those that are being sent to. So a new peer meets the right limit with its first packet.
+On a path with no limit, a batch tests two bits of that table, where it read two atomics. A job is now held by a shared pointer, which is moved and not copied there. Neither was timed.
+
+## Rules of the queue, and why
+- **On air first.** With eight carried cameras on a line for three, the camera on air lost 14 frames with one worker, and 284 with three. It now loses none.
+  Workers have no common queue. What is on air wakes at a third of a burst's credit and the rest at a half, so it gets there first.
+- **The gateway reads its own queue.** The hub judges a queue by its quickest packets, and those are now the ones that went ahead. So workers report the wait too.
+- **A second copy goes last first** once the queue is behind. On two paths both carry the same data, so dropping the end of each frame dropped the same symbols twice.
+  With this and the order of turns, the later test of an unstated policer cost one output 3 frames, in the seed in which it had cost 18.
+- **5 ms in hand** behind a queue that stands. Without it every frame ended at its very deadline, and on a busy machine 5 of 263 left 2 to 4 ms late.
+
+## What failed
+- **The wait of the oldest batch as the queue's length.** An idle camera waits for all that is on air, so its wait is several times the queue. A router's return then shed carried cameras on a line with room. The wait is now capped by the time that all waiting bytes need.
+- **Ordering by expiry,** by reading. All of one camera's frame then goes before any of another's that is a microsecond later, and the drops fall on one. The order is that of the turns.
+- **Drawing the random drills' lines with the wrong seed.** The routers were then placed otherwise, and 7 shows of 100 had a line of 5 Mbit/s where their media went. 6.0.0 passed four of those, by overrunning it.
+
+## Not done
+- A worker that wakes late still loses the line's time, since catching up needs bursts of over 0.6 ms. While the host stole much of the machine, a Lean load of 80% of its line lost 989 and 61 frames in two runs. In a third, on a calmer machine, the script passed.
+- Several routers of a hub, and several venues on the line into one, each keep to the whole capacity. No fixed share is right, since one router may take over all the outputs.
