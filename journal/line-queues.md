@@ -31,3 +31,4 @@ On a path with no limit, a batch tests two bits of that table, where it read two
 ## Not done
 - A worker that wakes late still loses the line's time, since catching up needs bursts of over 0.6 ms. While the host stole much of the machine, a Lean load of 80% of its line lost 989 and 61 frames in two runs. In a third, on a calmer machine, the script passed.
 - Several routers of a hub, and several venues on the line into one, each keep to the whole capacity. No fixed share is right, since one router may take over all the outputs.
+- Probes and messages pass no shaper. Full-size fillers to all of a hub's routers leave in one turn, and can overdraw a bucket of 1 ms on a line of 60 Mbit/s. That took 4 packets in 5 s, and no frame. Spreading them out would change the timing of every link.
