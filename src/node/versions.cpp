@@ -2,11 +2,17 @@
 
 #include <fmt/core.h>
 
+#include "show/succession.h"
+
 namespace framelock {
 namespace {
 
 /// After a round trip.
 constexpr Duration kAskAgainAfter = 300ms;
+/// Putting a version together shows no progress. The largest takes well under this.
+constexpr Duration kLongestReading = 15s;
+/// Each word costs a probe to every peer, and nobody gives up this soon.
+constexpr Duration kNotWorthTelling = 500ms;
 
 }  // namespace
 
@@ -41,6 +47,7 @@ void Versions::take(MonoTime now, const VersionListing& listing) {
   newest_ = listing;
   held_before_ = std::exchange(held_, parts);
   if (!save_ || save_->is_done()) unsaved_since_ = now;
+  taken_at_ = now;
   unpublished_ = std::make_shared<Latest<VersionPtr>>();
   refusal_ = std::make_shared<Latest<std::string>>();
   const auto make = [listing, parts, made = unpublished_, refusal = refusal_,
@@ -66,6 +73,13 @@ void Versions::offer(MonoTime now, const VersionListing& listing, Parts parts) {
   if (!is_credible(listing)) return;
   parts_.shelf().put(parts);
   take(now, listing);
+}
+
+bool Versions::is_taking_newer(MonoTime now) const {
+  const bool is_fetching = copying_ && !copying_->fetch->has_stalled(now) &&
+                           copying_->fetch->progressed > copying_->began + kNotWorthTelling;
+  return is_fetching || (unpublished_ && now > taken_at_ + kNotWorthTelling &&
+                         now < taken_at_ + kLongestReading && refusal_->get()->empty());
 }
 
 bool Versions::on_message(MonoTime now, const Message& message) {
@@ -94,7 +108,7 @@ bool Versions::hear_listing(MonoTime now, Id router, VersionListing listing) {
     return true;
   if (!is_credible(listing)) return false;
   auto fetch = parts_.fetch(now, router, listing.parts());  // Before the last lets go of what it has got.
-  copying_ = {std::move(listing), std::move(fetch)};
+  copying_ = {std::move(listing), std::move(fetch), now};
   return true;
 }
 
@@ -148,6 +162,7 @@ MonoTime Versions::publish(MonoTime now) {
 
 void Versions::add_status(MonoTime now, Status& status) const {
   status.add("show_version", {}, static_cast<double>(node_.show().version));
+  status.add("show_endings_hash", {}, hash_of_endings(node_.show().token_series, node_.show().endings));
   if (const std::string cause = refusal_ ? *refusal_->get() : ""; !cause.empty()) {
     status.alarm("show_refused", node_.self().name,
                  fmt::format("This node cannot read version {} of the show, and the old one stays: {}",

@@ -8,14 +8,33 @@ namespace {
 
 constexpr std::size_t kMostAncestors = 8;
 
+void gather_old_last_commands(ScheduleState& state) {
+  for (auto& [id, output] : state.outputs) {
+    for (const auto& [origin, last] : std::exchange(output.old_last_commands, {}))
+      state.last_commands.put(origin, id, last);
+  }
+}
+
+bool is_sound(const Ledger& ledger) {
+  return ledger.first >= 0 && ledger.next >= ledger.first && ledger.next <= kLastTick &&
+         ledger.age_at_first >= 0ns && ledger.age_at_first <= Duration::max() / 4 &&
+         is_well_formed(ledger.state);
+}
+
 }  // namespace
 
 std::optional<Ledger> Ledger::read(Bytes bytes) {
   auto ledger = decode<Ledger>(bytes);
-  if (ledger && (ledger->first < 0 || ledger->next < ledger->first || ledger->next > kLastTick ||
-                 ledger->age_at_first < 0ns || ledger->age_at_first > Duration::max() / 4 ||
-                 !is_well_formed(ledger->state)))
-    ledger.reset();
+  if (ledger && !is_sound(*ledger)) ledger.reset();
+  return ledger;
+}
+
+std::optional<Ledger> Ledger::read(Bytes head, Bytes state) {
+  auto ledger = decode<Ledger>(head);
+  auto decoded = decode<ScheduleState>(state);
+  if (!ledger || !decoded) return std::nullopt;
+  ledger->state = *std::move(decoded);
+  if (!is_sound(*ledger)) ledger.reset();
   return ledger;
 }
 
@@ -23,6 +42,7 @@ std::optional<Ledger> Ledger::restore(const Stored& stored) {
   if (stored.snapshot.empty() && stored.ticks.empty()) return Ledger{};
   auto ledger = read(stored.snapshot);
   if (!ledger) return std::nullopt;
+  gather_old_last_commands(ledger->state);
   for (const Buffer& bytes : stored.ticks) {
     const auto committed = decode<CommittedTick>(bytes);
     if (!committed || committed->tick < ledger->next || committed->tick >= kLastTick ||

@@ -12,11 +12,12 @@ namespace framelock {
 /// has committed the node's own, from where it spreads.
 class CatalogueKeeper {
  public:
-  CatalogueKeeper(Node& node, schedule::Store& store, const AsRunLog& log, MonoTime now);
+  CatalogueKeeper(Node& node, schedule::Store& store, schedule::LedgerCarrier& carrier, const AsRunLog& log,
+                  MonoTime now);
 
   CatalogueMember& member() { return member_; }
   void on_request(MonoTime now, Id from, const ApplyRequest& request);
-  void on_adoptions(Id router, const AdoptionReply& reply);
+  void on_adoptions(MonoTime now, Id router, const AdoptionReply& reply);
   void on_era_request(MonoTime now, Id router, const EraRequest& request);
   MonoTime poll(MonoTime now);
   /// Whether the node has the catalogue's version, and that is up to date.
