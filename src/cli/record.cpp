@@ -27,11 +27,15 @@ bool record_until_changed(const RecordOptions& options, const sigset_t& signals)
   recorder::Folder folder(sdp.streams(), options.folder);
   recorder::Spooler spooler(clock.now(), rate, folder);
   // The host's clock may be hours out, so the first frames wait until the receiver has told it show time.
+  // Its source's name comes with that.
   std::optional<Timebase> timebase;
   std::deque<hand_off::Frame> undated;
   std::atomic<std::uint64_t> never_dated = 0;
   hand_off::Intake intake(sdp.streams(), options.output, {}, [&](hand_off::Frame frame) {
-    if (const auto news = sidecar::hear_supervisor()) timebase = news;
+    if (const auto news = sidecar::hear_supervisor()) {
+      timebase = news->timebase;
+      folder.rename(options.folder.path / news->source, news->source);
+    }
     for (undated.push_back(std::move(frame)); timebase && !undated.empty(); undated.pop_front()) {
       const FrameNumber number =
           recorder::frame_stamped(rate, undated.front().timestamp, timebase->show(clock.now()));
@@ -76,7 +80,6 @@ void add_record(CLI::App& app) {
   command->add_option("sdp", options->sdp)->required();
   command->add_option("folder", options->folder.path)->required();
   command->add_option("--output", options->output)->required();
-  command->add_option("--source", options->folder.source)->required();
   command->add_option("--keep-free-gb", options->folder.keep_free_gb);
   command
       ->add_option_function<int>("--file-minutes",

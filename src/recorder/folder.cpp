@@ -15,6 +15,10 @@ namespace framelock::recorder {
 void Folder::write(FrameNumber number, const hand_off::Frame& frame) try {
   const Buffer coding_before = std::exchange(coding_, coding_of(streams_, frame));
   if (file_ && (number != next_ || coding_ != coding_before || turn_of(number) != turn_of(first_))) finish();
+  if (const auto name = name_.get(); name->second != settings_.source) {
+    if (file_) finish();
+    std::tie(settings_.path, settings_.source) = *name;
+  }
   if (!file_) begin(number);
   const Bytes bytes = container_->add(frame, size_);
   write_at(size_, bytes);

@@ -5,6 +5,7 @@
 
 #include "io/descriptor.h"
 #include "io/kept_file.h"
+#include "node/channel.h"
 #include "recorder/container.h"
 #include "recorder/spooler.h"
 
@@ -20,11 +21,17 @@ class Folder final : public Disk {
   };
 
   Folder(hand_off::Streams streams, Settings settings)
-      : streams_(std::move(streams)), settings_(std::move(settings)) {}
+      : streams_(std::move(streams)), settings_(std::move(settings)) {
+    rename(settings_.path, settings_.source);
+  }
   ~Folder() override { abandon(); }
 
   void write(FrameNumber number, const hand_off::Frame& frame) override;
   void sync() override;
+  /// From the next frame on, files are that source's, in that folder. Any thread may call it.
+  void rename(std::filesystem::path path, std::string source) {
+    name_.publish({std::move(path), std::move(source)});
+  }
   /// As of the last sync. Any thread may ask.
   double free_bytes() const { return free_bytes_; }
 
@@ -40,7 +47,8 @@ class Folder final : public Disk {
   std::pair<std::chrono::sys_days, std::int64_t> turn_of(FrameNumber number) const;
 
   const hand_off::Streams streams_;
-  const Settings settings_;
+  Settings settings_;
+  Latest<std::pair<std::filesystem::path, std::string>> name_;  ///< The path and source that are wanted.
   std::atomic<double> free_bytes_ = 0;
 
   // Of the open file, if there is one.

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "show/address_kind.h"
+#include "show/tables_folder.h"
 
 namespace framelock {
 namespace {
@@ -25,9 +26,6 @@ std::string last_part(const std::string& name) { return name.substr(name.rfind('
 std::string folder_key(const Output& output, const RecorderConfig& recorder) {
   return feeds_key("folder", output.id, last_part(recorder.name));
 }
-
-/// The `folder` of a recorder's table, below which it has one with its source's name of two parts.
-fs::path tables_folder(const fs::path& recorders) { return recorders.parent_path().parent_path(); }
 
 /// The files of the node's cameras and outputs. `ShowType` may be const.
 template <class ShowType>

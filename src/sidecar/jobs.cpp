@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "show/tables_folder.h"
+
 namespace framelock::sidecar {
 namespace {
 
@@ -35,11 +37,10 @@ std::vector<std::string> command_of(const Output& output, const RecorderConfig& 
   return {"framelock",
           "record",
           "--output=" + output.first_name,
-          "--source=" + recorder.source,
           fmt::format("--file-minutes={}", recorder.file_length / 1min),
           fmt::format("--keep-free-gb={}", recorder.keep_free_gb),
           recorder.sdp,
-          recorder.folder};
+          tables_folder(recorder.folder)};
 }
 
 }  // namespace
@@ -52,7 +53,7 @@ std::vector<Job> jobs_of(const Show& show, Id node) {
     }
     for (const RecorderConfig& recorder : output.recorders) {
       if (recorder.receiver == node)
-        jobs.push_back({recorder.name, command_of(output, recorder), Job::Kind::kRecorder});
+        jobs.push_back({recorder.name, command_of(output, recorder), Job::Kind::kRecorder, recorder.source});
     }
   }
   for (const auto& [id, camera] : show.cameras) {

@@ -12,6 +12,8 @@ struct Job {
   std::string name;                  ///< The subject of its alarms.
   std::vector<std::string> command;  ///< No two jobs have the same. It never meets a shell.
   Kind kind = Kind::kHandOff;
+  /// A recorder's. It is told this as it runs, so that a rename costs no frame.
+  std::string source;
 };
 
 /// All that the show declares for the node.

@@ -34,16 +34,16 @@ void tell_supervisor(const Status& status) {
   send(STDOUT_FILENO, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-std::optional<Timebase> hear_supervisor() {
-  std::optional<Timebase> newest;
-  std::array<std::uint8_t, 256> bytes{};
+std::optional<Briefing> hear_supervisor() {
+  std::optional<Briefing> newest;
+  std::array<std::uint8_t, 1024> bytes{};
   for (ssize_t size = 0; (size = recv(STDOUT_FILENO, bytes.data(), bytes.size(), MSG_DONTWAIT)) > 0;)
-    newest = decode<Timebase>(Bytes(bytes).first(size));
+    newest = decode<Briefing>(Bytes(bytes).first(size));
   return newest;
 }
 
-void Process::tell(const Timebase& timebase) const {
-  const Buffer bytes = encode(timebase);
+void Process::tell(const Briefing& briefing) const {
+  const Buffer bytes = encode(briefing);
   if (child_) send(reports_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 

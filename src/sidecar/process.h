@@ -9,12 +9,18 @@
 
 namespace framelock::sidecar {
 
+/// What a node keeps telling each of its recorders.
+struct Briefing {
+  Timebase timebase;
+  std::string source;  ///< Its present name.
+};
+
 /// For the sidecar's own process: has SIGTERM sent when its node dies, so that it can hang up first.
 void join_supervisor();
 /// Likewise: it must call this at least once a second. It never waits.
 void tell_supervisor(const Status& status);
-/// Likewise: the show time that its node has last told it, if there is news. It never waits.
-std::optional<Timebase> hear_supervisor();
+/// Likewise: what its node has last told it, if there is news. It never waits.
+std::optional<Briefing> hear_supervisor();
 
 class Process {
  public:
@@ -32,7 +38,7 @@ class Process {
 
   /// Starts it, hears it and restarts it, without waiting for anything. Adds how it is to `status`.
   void poll(MonoTime now, const std::string& name, Status& status);
-  void tell(const Timebase& timebase) const;
+  void tell(const Briefing& briefing) const;
   bool has_begun() const { return child_ || restarts_ > 0; }
   /// In place of `poll`, once it is no longer wanted. True when it has ended, or has outlasted being killed.
   bool retire(MonoTime now);

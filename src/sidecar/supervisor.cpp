@@ -42,7 +42,7 @@ class Keeper final : public rtp::ServiceLoop {
       const std::size_t first_alarm = status.alarms.size();
       process.poll(now, job.name, status);
       if (const auto timebase = timebase_.get(); job.kind == Job::Kind::kRecorder && timebase->locked)
-        process.tell(*timebase);
+        process.tell({*timebase, job.source});
       // A decoder that is down is a fault of its camera, and not of an output.
       for (Alarm& alarm : std::span(status.alarms).subspan(first_alarm)) {
         if (job.kind == Job::Kind::kInput && alarm.kind == "sidecar_down") alarm.kind = "srt_undecoded";

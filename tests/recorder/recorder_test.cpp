@@ -81,6 +81,18 @@ TEST_F(Files, BeginAtRoundTimesAndAfterEachGapAndHoldTheirFramesUntouched) {
   EXPECT_EQ(sought.output, "packet,1084416\n") << "frame 65";
 }
 
+TEST_F(Files, GoOnInAnotherFolderFromTheFrameAfterARename) {
+  {
+    Folder disk({kRate, {{kPicture}}, {{}}}, {scratch / "v/old", "v/old", 1min});
+    for (FrameNumber count = 0; count < 20; ++count) {
+      if (count == 10) disk.rename(scratch / "v/cam", "v/cam");
+      disk.write(start + count, frame_of(count));
+    }
+  }
+  expect_frames(std::filesystem::directory_iterator(scratch / "v/old")->path(), 0, 10);
+  expect_frames(files().at(0), 10, 20);
+}
+
 TEST_F(Files, OfJpegXsAreTransportStreamsThatAreStampedWithTheTimeOfDay) {
   const VideoFormat format = VideoFormat::parse("jpeg-xs 320x180 4:2:2 10-bit");
   const Buffer picture = rtp::black_picture(format);
@@ -255,6 +267,16 @@ TEST(Recorder, ACameraGetsAnOutputThatCannotBeCutAndLightsNoTally) {
   EXPECT_THAT(check_sources(*show, show->productions.at(iso.production), iso, {id_of("v2/cam1")}),
               testing::Optional(HasSubstr("cannot be cut")));
   EXPECT_EQ(sidecar::jobs_of(*show, id_of("london/receiver")).size(), 2U);
+}
+
+TEST(Recorder, IsTheSameProcessOnceItsSourceIsRenamed) {
+  const auto job_of = [](const std::string& text) {
+    return sidecar::jobs_of(*parse_show(text), id_of("london/receiver")).at(0);
+  };
+  const sidecar::Job renamed = job_of(replaced(recording("port = 6000\nsources = [\"pgm\"]"),
+                                               "name = \"main\"", "name = \"pgm\", id = \"main\""));
+  EXPECT_EQ(renamed.command, job_of(recording("port = 6000\nsources = [\"main\"]")).command);
+  EXPECT_EQ(renamed.source, "world/pgm");
 }
 
 TEST(Recorder, EachMistakeIsNamed) {
