@@ -20,6 +20,8 @@ constexpr std::size_t kRowsOfASheet = 16;
 /// Rows that are piling up share their names more widely, so that more fit.
 constexpr std::size_t kRowsOfAPiledSheet = 100;
 constexpr std::string_view kPrefix = "as-run/waiting/";
+/// It stands for as long as a command whose row was dropped may be retried.
+constexpr std::string_view kDroppedRecord = "as-run/dropped";
 
 std::string name_of(std::uint64_t sheet) { return fmt::format("{}{:020}", kPrefix, sheet); }
 
@@ -133,6 +135,7 @@ std::vector<AsRun> waiting_rows(const Records& records) {
 
 WaitingRows::WaitingRows(Node& node, Records& records, AsRunDisk& disk)
     : node_(node), records_(records), disk_(disk) {
+  has_dropped_ = is_drop_saved_ = records_.get(kDroppedRecord).has_value();
   for (const std::string& name : records_.names(kPrefix)) {
     const Buffer record = *records_.get(name);
     const std::uint64_t number = std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10);
@@ -148,6 +151,7 @@ void WaitingRows::add(AsRun row, bool is_owed) {
   // A record that did not fit would fail the schedules' saves with it.
   if (!is_owed && (rows_.rows().size() >= kMaxRows || bytes_ >= kMaxBytes)) {
     has_dropped_ = true;
+    if (!std::exchange(is_drop_saved_, true)) records_.put(std::string(kDroppedRecord), Buffer{1}, {});
     return;
   }
   if (sheets_.empty() || sheets_.back().is_closed) sheets_.push_back({.number = next_sheet_++});
@@ -177,6 +181,8 @@ bool WaitingRows::has_room(MonoTime now) const {
 
 void WaitingRows::poll(MonoTime now) {
   if (std::exchange(has_dropped_, false)) dropped_at_ = now;
+  if (dropped_at_ < now - kRecordLife && std::exchange(is_drop_saved_, false))
+    records_.put(std::string(kDroppedRecord), std::nullopt, {});
   park();
   if (!is_moving_ && !sheets_.empty() && (now >= next_move_ || rows_.rows().size() >= kMaxAsRunPage))
     move_to_log(now);

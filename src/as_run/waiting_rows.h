@@ -50,6 +50,7 @@ class WaitingRows {
   bool is_moving_ = false;
   MonoTime next_move_;
   bool has_dropped_ = false;  ///< Since the last poll.
+  bool is_drop_saved_ = false;
   MonoTime dropped_at_ = MonoTime::min();
 };
 

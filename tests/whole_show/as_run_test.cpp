@@ -278,6 +278,22 @@ TEST(AsRunLog, HasNoRoomWellBeforeItDropsARow) {
   EXPECT_EQ(waiting.rows().rows().size(), row.number - first);
 }
 
+TEST(AsRunLog, ARestartDoesNotForgetThatARowWasDropped) {
+  Studio studio;
+  Disk disk(studio.world, 1);
+  WaitingRows waiting(studio.desk(), disk, disk);
+  for (AsRun row = cut_at(studio.world.now()); row.number <= 51'000; ++row.number, row.time += 20ms)
+    waiting.add(row);
+  // None of those rows is in a record, as if the log had taken them all since.
+  WaitingRows restarted(studio.desk(), disk, disk);
+  ASSERT_THAT(restarted.rows().rows(), testing::IsEmpty());
+  const MonoTime start{1h};
+  restarted.poll(start);
+  EXPECT_FALSE(restarted.has_room(start + 30s));
+  restarted.poll(start + 5min);
+  EXPECT_TRUE(WaitingRows(studio.desk(), disk, disk).has_room(start + 5min));
+}
+
 TEST(AsRunLog, NoTakeIsAcknowledgedWhileNoRouterHasRoomForItsRow) {
   Studio studio;
   std::vector<AsRun> rows(45'000, cut_at(studio.world.now() - 1h));
