@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <srt/srt.h>
 
 #include "hand_off/streams.h"
@@ -5,6 +6,7 @@
 #include "rtp/sdp.h"
 #include "show/change.h"
 #include "show/destination_numbers.h"
+#include "show/reload.h"
 #include "show/shows.h"
 #include "show/srt_url.h"
 #include "sidecar/jobs.h"
@@ -69,6 +71,29 @@ TEST(HandOffInTheShowFile, BothTwinsSendToTheOneThatRunsIt) {
   EXPECT_THAT(streams_of(*show).sounds.at(0).legs, ElementsAre(at("10.2.2.2:6104"), at("10.2.2.2:6110")));
   EXPECT_EQ(sidecar::jobs_of(*show, id_of("madrid/receiver2")).size(), 1U);
   EXPECT_TRUE(sidecar::jobs_of(*show, id_of("madrid/receiver")).empty());
+}
+
+TEST(HandOffInTheShowFile, KnownBugAtTwinsBehindPublishedPortsItListensOnlyOnTheOutsideAddress) {
+  const ShowPtr show =
+      parse_show(show_with(kKeys + R"(, receiver = "madrid/receiver2")",
+                           R"({ address = "10.2.2.2:7000", bind = "0.0.0.0:7000", twin_of = "receiver" })"));
+  const auto legs = streams_of(*show).sounds.at(0).legs;
+  ASSERT_EQ(legs.size(), 2U);
+  const auto is_inside = [](const Address& leg) { return leg.ip_string() != "10.2.2.2"; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::any_of(legs, is_inside)), "is_inside");
+}
+
+TEST(HandOffInTheShowFile, KnownBugAtTwinsItsOutputCannotGainASoundLevelOnAir) {
+  const auto refusal_at = [](const std::string& twin) {
+    const std::string level = R"({ format = "L24/48000/2" })";
+    const std::string text = show_with(kKeys, twin);
+    const ShowPtr next = parse_show(replaced(text, level, fmt::format("[{0}, {0}]", level)));
+    return refusal([&] { check_reload(*parse_show(text), *next, nullptr, std::nullopt); });
+  };
+  ASSERT_EQ(refusal_at(""), "nothing was refused");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(refusal_at(R"({ address = "10.2.2.2:7000", twin_of = "receiver" })"), refusal_at("")),
+      "would move");
 }
 
 TEST(HandOffInTheShowFile, MistakesAreNamedAndNoPassphraseIsQuoted) {

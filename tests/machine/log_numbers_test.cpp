@@ -1,5 +1,6 @@
 // The rows that the state machine numbers for the as-run log.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "as_run/follower.h"
 #include "as_run/holdings.h"
@@ -85,6 +86,18 @@ TEST_F(LogNumbersTest, ANewGenerationNeverUsesANumberThatALostTickMayHaveUsed) {
   EXPECT_EQ(std::pair(rows[1].volume, rows[1].is_off_air), std::pair(VolumeId{2}, true));
   EXPECT_EQ(rows[2].id.sequence, kFirst + 100);
   EXPECT_EQ(state.log.volumes.back().previous, VolumeId{1});
+}
+
+TEST_F(LogNumbersTest, KnownBugALiveTakeThatFellWhileTheRoutersWereDownIsNotMarkedOffAir) {
+  const Command take{{"anna", 1}, "anna", kFirst + 1, Take{{{kOne, {kCamera}}}, kFirst + 10}};
+  ASSERT_EQ(apply_slot(state, kFirst + 1, 0, {.commands = {{take}}, .version = state.adoption.version})
+                .at(0)
+                .result,
+            Result::kAck);
+  begin(2, kFirst + 2, kFirst + 200);
+  const NumberedRow row = LogFollower().follow(state, kFirst + 200).rows.at(0);
+  ASSERT_EQ(row.frame, kFirst + 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(row.is_off_air), "is_off_air");
 }
 
 TEST_F(LogNumbersTest, AFollowerCountsANoticeOnce) {

@@ -1,9 +1,11 @@
 #include "show/secrets.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "setup/founding.h"
 #include "show/private_file.h"
 #include "show/setting.h"
 #include "show/shows.h"
@@ -230,6 +232,15 @@ TEST_F(Secrets, AVenuesMachineCannotMakeMore) {
   EXPECT_THAT(refusal([&] { write_missing_bundles(*show); }),
               HasSubstr("derive from a router's, and there is none"));
   EXPECT_FALSE(fs::exists(show->secrets / "london"));
+}
+
+TEST_F(Secrets, KnownBugAFolderWithTheKeyAndNoBundlesDrawsASecondRoot) {
+  finish_founding(show->secrets);
+  const Bundle root = bundle("london/r1");
+  for (const auto& [id, node] : show->nodes) fs::remove(file(node.name));
+  refusal([&] { write_missing_bundles(*show); });
+  const bool has_another_root = fs::exists(file("london/r1")) && bundle("london/r1") != root;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_another_root), "has_another_root");
 }
 
 TEST_F(Secrets, RefusesABundleThatIsExposedMisplacedDamagedOrNewer) {
