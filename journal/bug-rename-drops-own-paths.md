@@ -5,9 +5,10 @@ A source that was added to a table went there too.
 
 **Cause.** A machine's own settings were keyed by the present name of the camera, hand-off or recorder, and a folder's value had the source's name in it.
 
-**Fix.** They are keyed by id, and the value is the table's `folder`. A source that the machine's copy lacks takes the folder of its neighbour in the table.
+**Fix.** A passphrase file is keyed by id. A folder is its table's, which is known by its first port or, if that has changed, by its sources' ids.
 Notes that have names are converted at the first start, by that version's names, and saved.
 
-**Still open.** A table has no id, so the machine's folder is lost when none of the sources that its copy lists is left in the table. A table's first port could name it, but then a new `port` would lose the folder.
+**The first try** keyed a folder only by its source's id and its place among that source's recorders. The test of the fixes added a source of the second table to the first.
+The places shifted, and both recorders wrote into one folder. A file that changes a table's port and all its sources at once makes another table, which follows the version.
 
 **Tests.** `OwnPaths.*`. **Cost.** After going back to 6.0.0, a machine with no copy of the file follows the version's paths.

@@ -63,6 +63,25 @@ ShowPtr with_writable_sdp(ShowPtr show, const fs::path& origin, Id node) {
   return std::make_shared<const Show>(std::move(moved));
 }
 
+/// A folder that the copy has had from the show is not the machine's own for standing under a new key, as a
+/// table's does after an upgrade or a new port.
+void inherit_known_folders(OwnNote& note, const LocalValues& copy) {
+  std::map<std::string, std::optional<std::string>> in_place_of;
+  for (const auto& [key, folder] : note.values) {
+    if (!key.starts_with("folder ") || lookup(copy, key) == nullptr || copy.at(key) != folder) continue;
+    if (const std::string* const inherited = lookup(note.inherited, key)) {
+      in_place_of.emplace(folder, *inherited);
+    } else {
+      in_place_of[folder].reset();
+    }
+  }
+  for (const auto& [key, folder] : copy) {
+    const auto* const inherited = lookup(in_place_of, folder);
+    if (key.starts_with("folder ") && !note.values.contains(key) && inherited != nullptr && *inherited)
+      note.inherited[key] = **inherited;
+  }
+}
+
 ShowPtr read_for_node(const Version& version, const LocalSettings& local) {
   return with_writable_sdp(read_show(version, local), local.origin, local.node);
 }
@@ -118,6 +137,7 @@ void OwnFile::take_values(OwnNote& note, const Show& plain, Moment moment) const
     edits.erase(kBindSetting);
   if (moment == Moment::kNewVersion && !values_that_differ(plain, {path_, node_, edits}).empty()) return;
   for (const auto& [key, value] : edits) note.inherited.erase(key);
+  inherit_known_folders(note, values_);
   // A copy that has lost the node says nothing of it.
   if (show_->nodes.contains(node_)) note.values.clear();
   for (const auto& [key, value] : values_) note.values[key] = value;

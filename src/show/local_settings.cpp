@@ -27,6 +27,37 @@ std::string folder_key(const Output& output, const RecorderConfig& recorder) {
   return feeds_key("folder", output.id, last_part(recorder.name));
 }
 
+/// A table of recorders has no id, but no other has its first port.
+std::string table_key(int port) { return fmt::format("folder at {}", port); }
+
+struct Recording {
+  int port = 0;
+  int next_port = 0;
+  std::string key;
+  fs::path folder;           ///< Its table's.
+  bool is_only_one = false;  ///< Of its output.
+  bool begins_table = true;
+};
+
+/// The node's recorders, by port. Those of one table have one folder, and ports in a row.
+std::vector<Recording> recordings_of(const Show& show, Id node) {
+  std::vector<Recording> all;
+  for (const auto& [id, output] : show.outputs) {
+    for (const RecorderConfig& recorder : output.recorders) {
+      if (recorder.receiver != node) continue;
+      const int port = recorder.listen.port;
+      const auto streams =
+          (output.initial.size() + output.sound.size()) * show.nodes.at(node).with_twin().size();
+      all.push_back({port, port + 2 * static_cast<int>(streams), folder_key(output, recorder),
+                     tables_folder(recorder.folder), output.recorders.size() == 1});
+    }
+  }
+  std::ranges::sort(all, {}, &Recording::port);
+  for (std::size_t at = 1; at < all.size(); ++at)
+    all[at].begins_table = all[at].port != all[at - 1].next_port || all[at].folder != all[at - 1].folder;
+  return all;
+}
+
 /// The files of the node's cameras and outputs. `ShowType` may be const.
 template <class ShowType>
 void for_each_feeds_file(ShowType& show, const NodeConfig& node, const auto& visit) {
@@ -135,6 +166,9 @@ LocalValues local_values(const Show& show, const fs::path& origin, Id node, cons
                    [&](const std::string& key, const auto& value) { values[key] = to_text(value, folder); });
   const NodeConfig* const self = lookup(show.nodes, node);
   if (self == nullptr) return values;
+  for (const Recording& each : recordings_of(show, node)) {
+    if (each.begins_table) values[table_key(each.port)] = values.at(each.key);
+  }
   // A file that gives the node no such thing leaves it to one that does.
   if (self->store.empty()) values.erase(kStoreSetting);
   if (!self->nmos.listen.is_set()) {
@@ -175,20 +209,34 @@ LocalValues with_keys_by_id(const LocalValues& values, const Show& show) {
 }
 
 LocalValues with_added_recorders(LocalValues values, const Show& show, Id node) {
-  // By the folder that the show gives them, and then by port, so that those of one table stand together.
-  std::map<fs::path, std::map<int, std::string>> keys;
-  for (const auto& [id, output] : show.outputs) {
-    for (const RecorderConfig& recorder : output.recorders) {
-      if (recorder.receiver == node)
-        keys[tables_folder(recorder.folder)][recorder.listen.port] = folder_key(output, recorder);
+  const LocalValues own = values;
+  const std::vector<Recording> recordings = recordings_of(show, node);
+  const auto is_of_a_known_table = [&](const std::string& folder) {
+    return std::ranges::any_of(recordings, [&](const Recording& each) {
+      const std::string* const its = each.begins_table ? lookup(own, table_key(each.port)) : nullptr;
+      return its != nullptr && *its == folder;
+    });
+  };
+  // A table whose port has changed is known by its sources. But a source's key passes to another of its
+  // recorders when an earlier table gains or loses it.
+  const auto folder_by_sources = [&](auto first) -> const std::string* {
+    for (auto at = first; at == first || (at != recordings.end() && !at->begins_table); ++at) {
+      const std::string* const folder = lookup(own, at->key);
+      if (folder != nullptr && (at->is_only_one || !is_of_a_known_table(*folder))) return folder;
     }
-  }
-  for (const auto& [folder, by_port] : keys) {
-    const auto first =
-        std::ranges::find_if(by_port, [&](const auto& each) { return values.contains(each.second); });
-    if (first == by_port.end()) continue;
-    std::string neighbours = values.at(first->second);
-    for (const auto& [port, key] : by_port) neighbours = values.emplace(key, neighbours).first->second;
+    return nullptr;
+  };
+  const std::string* folder = nullptr;
+  for (auto at = recordings.begin(); at != recordings.end(); ++at) {
+    const std::string* const by_port = lookup(own, table_key(at->port));
+    if (at->begins_table) {
+      folder = by_port != nullptr ? by_port : folder_by_sources(at);
+    } else if (const std::string* const by_key = lookup(own, at->key);
+               by_port != nullptr && by_key != nullptr && *by_port == *by_key) {
+      folder = by_port;  // The machine tells two tables apart that look like one in the show.
+    }
+    values.erase(at->key);
+    if (folder != nullptr) values[at->key] = *folder;
   }
   return values;
 }

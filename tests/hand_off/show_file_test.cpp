@@ -86,7 +86,7 @@ TEST(HandOffInTheShowFile, KnownBugAtTwinsBehindPublishedPortsItListensOnlyOnThe
 TEST(HandOffInTheShowFile, KnownBugAtTwinsItsOutputCannotGainASoundLevelOnAir) {
   const auto refusal_at = [](const std::string& twin) {
     const std::string level = R"({ format = "L24/48000/2" })";
-    const std::string text = show_with(kKeys, twin);
+    const std::string text = replaced(show_with(kKeys, twin), "layers = 2", "layers = 1");
     const ShowPtr next = parse_show(replaced(text, level, fmt::format("[{0}, {0}]", level)));
     return refusal([&] { check_reload(*parse_show(text), *next, nullptr, std::nullopt); });
   };

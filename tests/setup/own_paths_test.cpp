@@ -1,6 +1,4 @@
 // A machine's own folders and passphrase files, through the versions that rename what they are for.
-#include <gtest/gtest-spi.h>
-
 #include "io/record_folder.h"
 #include "setup/own_file.h"
 #include "show/shows.h"
@@ -118,12 +116,51 @@ TEST_F(OwnPaths, AreReadFromANoteThatHasThemByName) {
   EXPECT_EQ(passphrase_file(), scratch / "own.pass");
 }
 
-TEST_F(OwnPaths, KnownBugAreLostWhenEverySourceOfTheTableIsAnother) {
+TEST_F(OwnPaths, AreNotThoseOfAStaleCopyThatANoteByNameHadLetGo) {
+  scratch.write("show.toml", kShow);
+  version.file = pack_show_text(replaced(kShow, "\"usual\"", "\"newer\""));
+  const OwnNote old{.own = {1},
+                    .values = {{"folder p/out/record", "usual/p/out"}},
+                    .inherited = {{"folder p/out/record", "newer/p/out"}}};
+  records.put(std::string(kOwnNoteRecord), encode(old), {});
+  start("h/receiver");
+  EXPECT_EQ(folders().at("p/out"), scratch / "newer/p/out");
+}
+
+TEST_F(OwnPaths, OutlastEverySourceOfTheTable) {
   write_own_copy();
   start("h/receiver");
   apply("[\"out\"]", "[\"v/cam\"]");
-  const fs::path folder = folders().at("v/cam");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(folder, scratch / "own/v/cam"), "usual");
+  EXPECT_EQ(folders().at("v/cam"), scratch / "own/v/cam");
+}
+
+TEST_F(OwnPaths, OutlastANewPort) {
+  write_own_copy();
+  start("h/receiver");
+  apply("6100", "6300");
+  EXPECT_EQ(folders().at("p/out"), scratch / "own/p/out");
+}
+
+TEST_F(OwnPaths, StayWithTheirTablesWhenTheFirstGainsASourceOfTheSecond) {
+  const std::string text =
+      std::string(kShow) + "[[production.record]]\nsources = [\"v/cam\"]\nfolder = \"spare\"\nport = 6200\n";
+  version.file = pack_show_text(text);
+  scratch.write("show.toml", replaced(replaced(text, "\"usual\"", "\"one\""), "\"spare\"", "\"two\""));
+  start("h/receiver");
+  apply("[\"out\"]", "[\"out\", \"v/cam\"]");
+  const auto& recorders = lookup_named(show->outputs, "p/iso-v-cam")->recorders;
+  EXPECT_EQ(recorders.at(0).folder, scratch / "one/v/cam");
+  EXPECT_EQ(recorders.at(1).folder, scratch / "two/v/cam");
+}
+
+TEST_F(OwnPaths, TellApartTwoTablesWithOneFolderAndPortsInARow) {
+  const std::string second =
+      "[[production.record]]\nsources = [\"v/cam\"]\nfolder = \"usual\"\nport = 6102\n";
+  version.file = pack_show_text(kShow + second);
+  scratch.write("show.toml", kShow + replaced(second, "usual", "own"));
+  start("h/receiver");
+  EXPECT_EQ(folders().at("p/out"), scratch / "usual/p/out");
+  EXPECT_EQ(folders().at("v/cam"), scratch / "own/v/cam");
 }
 
 }  // namespace
