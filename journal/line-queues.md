@@ -27,6 +27,24 @@ On a path with no limit, a batch tests two bits of that table, where it read two
 - **The wait of the oldest batch as the queue's length.** An idle camera waits for all that is on air, so its wait is several times the queue. A router's return then shed carried cameras on a line with room. The wait is now capped by the time that all waiting bytes need.
 - **Ordering by expiry,** by reading. All of one camera's frame then goes before any of another's that is a microsecond later, and the drops fall on one. The order is that of the turns.
 - **Drawing the random drills' lines with the wrong seed.** The routers were then placed otherwise, and 7 shows of 100 had a line of 5 Mbit/s where their media went. 6.0.0 passed four of those, by overrunning it.
+- **Letting an idle batch wait past 100 ms** while the whole queue is shorter. In seed 1089 below, carried frames are dropped from queues of about 30 ms. With that change it lost 89 of them, against 59 before, and no seed was mended. It is not kept.
+
+## Against 6.0.0
+`framelock simulate lines`, on seeds 2000 to 2299, with each drill's file played by both builds. 6.0.0 cannot read the 34 that have bit errors.
+
+| | runs | failed |
+| --- | --- | --- |
+| 6.0.0 | 266 | 10 |
+| now | 300 | 3 |
+
+The aim was that none should get worse, and it is missed: 6.0.0 passes those three, and also seed 1089 of an earlier sweep of 160. In that sweep seeds 1004, 1037 and 1038 failed in both builds.
+
+| seed | what fails |
+| --- | --- |
+| 1089 | Carried frames, amid cold takes, with a path out and a line of just `check`'s worst rate. Nothing on air repeats. |
+| 2256 | A carried camera loses 41 frames, amid 20 takes a second. Nothing on air repeats. Its twins keep to a line that is stated and not enforced, which 6.0.0 could overrun. Not traced. |
+| 2101 | A carried camera and 7 frames of sound, 3 to 7 s after a policer has gone. That fits the wait of a found limit. Not traced. |
+| 2279 | Not examined. |
 
 ## Not done
 - A worker that wakes late still loses the line's time, since catching up needs bursts of over 0.6 ms. While the host stole much of the machine, a Lean load of 80% of its line lost 989 and 61 frames in two runs. In a third, on a calmer machine, the script passed.
