@@ -35,12 +35,17 @@ The order does not need a lease of its own. It needs the opposite: that the vote
   and lost what the old hub had acknowledged since, in 4 of 4 runs. A bid now begins only within 1 s of a repeat, and the command waits for one that has begun. `OldDisks.AHubIsNotForcedOffByAnOrderThatHasLapsed`.
 - **A voter that cannot save.** Its promise never came, and nothing said why. The alarm now names it. We kept the wait for its disk, since a restart would otherwise hand its vote back to the old hub.
 
+## What was run
+
+After the fix for two catalogues, seeds 1 to 1,000 of `forced-moves` passed, with 998 ordered eras and 81,181 definite answers. Before it, 99 of 100 did, and 400 of 400 of `changes`.
+Both sweeps came before the last changes to the voters and to an order's life. After those, only the seeds in the test suite were run to the end. A mutant of the lease, of the promise and of its saving is each caught.
+
 ## What it cost
 
 | | |
 | --- | --- |
-| Availability | Takes air but get `unknown` when a desk, most gateways and some router are all out of reach, after 2 s. 6.0.0 waited 10 s, and answered while it heard any one gateway. |
-| Orders | One is refused while a desk, most gateways and two of the show's routers are silent, until those are started or removed from the file. 6.0.0 gave it, and lost what the old hub then acknowledged. |
+| Availability | Takes air but get `unknown` when a desk, most gateways and some router are all out of reach, after 2 s. One lost hub of three is spared that while any gateway is up. 6.0.0 waited 10 s, and answered while it heard any one gateway. |
+| Orders | One is refused while a desk, most gateways and two of the show's routers are silent, until those are started or removed from the file. 6.0.0 gave it, and lost what the old hub then acknowledged. A voter whose disk is full counts as silent. An order from one hub of three needs every gateway. |
 | Speed | A forced move no longer sleeps 10 s. It waits up to 2.1 s for the last grants. Each router sends each desk and gateway one quiet message about every 0.4 s, and gets one back. The cost in processor time was not measured. |
 | Format | Two topics on the wire, and the record `show/votes` at each voter. A store that lacks it opens as before. |
 
