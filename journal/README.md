@@ -37,6 +37,7 @@ The last column names what a later entry has replaced.
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
+| [line-queues](line-queues.md) | A limit and a queue for each path to each site, asked before a batch is sealed. | |
 
 | twins | | replaced |
 | --- | --- | --- |
@@ -88,6 +89,9 @@ The last column names what a later entry has replaced.
 | [acks-that-can-be-kept](acks-that-can-be-kept.md) | A hub that may have been replaced, and a log that is full, obey but do not acknowledge. | |
 | [starts-in-doubt](starts-in-doubt.md) | Clones, a store that proves itself whole, rehearsals, a lost pin, and a backup of one router. | |
 | [limits-with-proofs](limits-with-proofs.md) | The faults that no design could mend, and the proofs that did not hold. | |
+| [answer-lease](answer-lease.md) | Only a lease gives the right to answer. | |
+| [bulk](bulk.md) | How ledgers and stills travel, and why work on them waits its turn. | |
+| [versions-carry-on](versions-carry-on.md) | Four ways to make a version, and how each keeps what the newest knew. | |
 
 | operators | | replaced |
 | --- | --- | --- |
@@ -214,6 +218,72 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [a-large-still-outlasts-every-wait](bug-a-large-still-outlasts-every-wait.md) | A large still outlasted every wait, or could not be applied at all. |
+| [a-restart-under-many-rundowns-stops-the-show](bug-a-restart-under-many-rundowns-stops-the-show.md) | One router's restart under many rundowns took every output off the air. |
+| [an-undated-retry-cuts-twice-in-a-flood](bug-an-undated-retry-cuts-twice-in-a-flood.md) | An undated retry cut a second time on a busy production. |
+| [apply-after-a-name-moved](bug-apply-after-a-name-moved.md) | `apply` was refused after a host name had moved. |
+| [apply-waits-ten-seconds](bug-apply-waits-ten-seconds.md) | A forced apply took 10 s longer. |
+| [bad-renewal](bug-bad-renewal.md) | A bad renewal replaced a good certificate, or stopped all renewals. |
+| [bit-errors-taken-for-a-policer](bug-bit-errors-taken-for-a-policer.md) | The search for a policer cost frames on a noisy line. |
+| [booking-dropped-on-full-disks](bug-booking-dropped-on-full-disks.md) | An acknowledged booking was not logged on full disks. |
+| [busy-desk-names-no-lost-commands](bug-busy-desk-names-no-lost-commands.md) | A busy desk did not name the commands that were lost. |
+| [commands-miss-the-desks-name](bug-commands-miss-the-desks-name.md) | Commands did not call a desk by its `address`. |
+| [desk-brings-another-shows-tokens](bug-desk-brings-another-shows-tokens.md) | A machine that joined brought another show's tokens. |
+| [ended-token-returns](bug-ended-token-returns.md) | An ended team's token cut the next team's production. |
+| [far-standby-sheds](bug-far-standby-sheds.md) | A far standby sheds on lines that have room (open). |
+| [followers-miss-a-long-rundown](bug-followers-miss-a-long-rundown.md) | Followers that were added under a long rundown missed the next booking. |
+| [forced-salvo-in-the-dark](bug-forced-salvo-in-the-dark.md) | A salvo that a forced file had ended took effect after all. |
+| [founding-cannot-be-mended](bug-founding-cannot-be-mended.md) | A founding that had failed on a dead router could not be mended. |
+| [full-path-called-a-policer](bug-full-path-called-a-policer.md) | A full path was called a policer. |
+| [going-back-withdraws-a-token](bug-going-back-withdraws-a-token.md) | Going back a release, and upgrading again, withdrew a token. |
+| [hand-off-opus-is-early](bug-hand-off-opus-is-early.md) | A hand-off of over 8 channels has its sound 6.5 ms early. |
+| [hand-off-sound-after-a-gap](bug-hand-off-sound-after-a-gap.md) | After a long gap, a hand-off's taker has the sound seconds late. |
+| [hub-forced-off-with-its-venue](bug-hub-forced-off-with-its-venue.md) | A hub that was forced off with its venue went on acknowledging. |
+| [hub-forced-onto-routers-it-never-knew](bug-hub-forced-onto-routers-it-never-knew.md) | A hub that was forced onto new routers went on acknowledging. |
+| [hub-loses-its-venue-during-the-wait](bug-hub-loses-its-venue-during-the-wait.md) | A replaced hub acknowledged for 10 s more. |
+| [lapsed-order-goes-through](bug-lapsed-order-goes-through.md) | An order that had lapsed went through later. |
+| [last-shows-addresses](bug-last-shows-addresses.md) | A machine dialled the last show's routers. |
+| [leap-seconds-move-timecodes](bug-leap-seconds-move-timecodes.md) | Each machine had its own idea of UTC, and only of the present one. |
+| [limit-outlives-its-policer](bug-limit-outlives-its-policer.md) | A limit outlived its policer. |
+| [live-takes-in-the-dark](bug-live-takes-in-the-dark.md) | Live takes that fell in the dark are logged as aired. |
+| [log-whole-without-a-run](bug-log-whole-without-a-run.md) | A search was called whole, though the routers had missed a whole run. |
+| [lost-files-go-on-confirming](bug-lost-files-go-on-confirming.md) | A file that had been deleted went on confirming saves. |
+| [machine-restored-with-its-memory](bug-machine-restored-with-its-memory.md) | A machine that was restored with its memory lost takes. |
+| [many-cameras-make-a-slow-start](bug-many-cameras-make-a-slow-start.md) | With 16,000 cameras, a start missed its promised times. |
+| [old-apply-forgets](bug-old-apply-forgets.md) | One apply by an old program moved panels' numbers, and revived tokens. |
+| [one-rate-for-all-hubs](bug-one-rate-for-all-hubs.md) | One rate for all hubs. |
+| [own-listener-stays-on-an-old-address](bug-own-listener-stays-on-an-old-address.md) | A machine's own `listen` did not follow its host name. |
+| [panel-numbers-move](bug-panel-numbers-move.md) | A panel's button came to cut another camera. |
+| [past-productions-stall-the-status](bug-past-productions-stall-the-status.md) | A month of past productions stalled the routers at each status. |
+| [policer-of-one-hub](bug-policer-of-one-hub.md) | A policer on the way to one hub was never found. |
+| [policer-tests-cost-frames](bug-policer-tests-cost-frames.md) | Finding and testing a policer costs frames (open). |
+| [recording-after-midnight](bug-recording-after-midnight.md) | At 59.94, the recording that began at midnight was 6 frames out. |
+| [rename-cuts-a-recording](bug-rename-cuts-a-recording.md) | A rename left a hole in a recording. |
+| [rename-drops-own-paths](bug-rename-drops-own-paths.md) | A rename dropped a machine's own folder and passphrase file. |
+| [replaced-hub-acknowledges-as-it-returns](bug-replaced-hub-acknowledges-as-it-returns.md) | A replaced hub acknowledged as it came back. |
+| [replaced-hub-applies-a-file](bug-replaced-hub-applies-a-file.md) | A replaced hub applies a file, which is then dropped. |
+| [replaced-hub-calls-a-token-dead](bug-replaced-hub-calls-a-token-dead.md) | A replaced hub said that a live token was dead. |
+| [replaced-hub-calls-its-log-whole](bug-replaced-hub-calls-its-log-whole.md) | A replaced hub called a short log whole. |
+| [replaced-hub-refuses-a-take-that-aired](bug-replaced-hub-refuses-a-take-that-aired.md) | A replaced hub refused a take that had aired. |
+| [replaced-hub-with-a-cascade](bug-replaced-hub-with-a-cascade.md) | A replaced hub that took a cascade never stopped acknowledging. |
+| [replaced-key-comes-back](bug-replaced-key-comes-back.md) | An older folder's bundles put a stolen key back. |
+| [restore-goes-back](bug-restore-goes-back.md) | A restore put the backup's version in force everywhere. |
+| [retry-after-a-dropped-row](bug-retry-after-a-dropped-row.md) | A retry was acknowledged after its row had been dropped. |
+| [rigging-day-gets-no-answers](bug-rigging-day-gets-no-answers.md) | Every command was `unknown` on a rigging day. |
+| [second-root-secret](bug-second-root-secret.md) | `secrets` draws a second root secret for a founded show. |
+| [shaper-sends-late](bug-shaper-sends-late.md) | The shaper sent frames after their time. |
+| [socket-closed-for-a-token-that-still-cuts](bug-socket-closed-for-a-token-that-still-cuts.md) | A new production closed the WebSockets of another's operator. |
+| [stalled-worker-erases-frames](bug-stalled-worker-erases-frames.md) | A stalled worker erased the others' frames. |
+| [start-reports-no-loss](bug-start-reports-no-loss.md) | `start` reported a loss that did not happen. |
+| [stated-capacity-is-tried-for-ever](bug-stated-capacity-is-tried-for-ever.md) | A stated capacity was tried again every 2.6 s. |
+| [take-refused-as-the-hubs-meet](bug-take-refused-as-the-hubs-meet.md) | A take that had aired was refused as the hubs met. |
+| [take-waits-for-dns](bug-take-waits-for-dns.md) | The command line's takes were refused while DNS was silent. |
+| [team-reads-a-namesakes-log](bug-team-reads-a-namesakes-log.md) | A team read the log and the incidents of an earlier production of its name. |
+| [time-zone-discards-the-log](bug-time-zone-discards-the-log.md) | A time zone made every router discard the as-run log. |
+| [twin-legs-differ-in-a-move](bug-twin-legs-differ-in-a-move.md) | Twin receivers' legs differed after a move. |
+| [twins-behind-published-ports](bug-twins-behind-published-ports.md) | Twin receivers behind published ports record and hand off nothing. |
+| [twins-overrun-their-line](bug-twins-overrun-their-line.md) | Twins sent twice their line's capacity. |
+| [twins-refuse-a-sound-level](bug-twins-refuse-a-sound-level.md) | At twin receivers, an output with a hand-off cannot gain a sound level. |
 | [apply-mixes-up-sdp-files](bug-apply-mixes-up-sdp-files.md) | An `apply` mixed up SDP files, or ended both twin receivers. |
 | [new-twin-takes-a-stray](bug-new-twin-takes-a-stray.md) | A new twin gateway gave the camera to a stray. |
 | [stray-after-a-restart-with-two-legs](bug-stray-after-a-restart-with-two-legs.md) | A gateway that restarted in a two-leg camera's pause aired a stray. |

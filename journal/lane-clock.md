@@ -33,6 +33,11 @@ So the bound is now three times the time that has run, which is the most that le
 
 That host's stalls came with our own load. With 8, 16, 24 and 32 cores spinning, it took 0, 0.02, 0.4 and 2.1 cores. Under 32 compilers it took 8 to 12.
 
+With the new bound, the whole live block passed 479 tests and failed one, for a true fault, in 986 s. Compilers ran at the lowest priority throughout, and the host took about 2%.
+It has not been run under injected stalls since.
+
+Idle priority yields only within one scheduling group, and the kernel makes a group for each login. So a build in another shell competes with the tests unless its group is made nice too.
+
 ## What it does not cover
 
 Slow disks, sanitizer builds, and bugs that need a stall to show. Hunt those with `--machine-time`.
