@@ -26,7 +26,8 @@ Three restarts then lost 0, 22 and 0 frames, and the other routers' worst lag fe
 
 **A regression.** The test of this fix put six such productions on three hubs, 80 ms apart with 2% loss. They were live 3.7 to 4.0 s after a power cut, where 6.0.0 took 2.0.
 Nearly every piece loses a packet there and is late, so the window stayed at one, and the ledgers crossed one after the other. Between sites, each fetch may now begin beside the others, at the same pace as any further piece.
-In the simulator, 24 such productions went from 4.6 s to 2.9.
+In the simulator, 24 such productions went from 4.6 s to 2.9. Real processes then took 1.9, 5.1 and 1.9 s. The guess for the slow one, which was not traced, is two rival proposals:
+between two fetches a router said for one report that it was not busy. With that closed, ten power cuts took 2.0 to 3.2 s, and 6.0.0 took 1.4 to 1.8. That is what pulling costs on such a line.
 
 **Numbers.** Encoding a ledger of 1,000 bookings took about 11 ns a byte in that profile, which is what the simulator now charges. The budget allows 25.
 In the simulator, 70 ledgers of 103 kB each cross once at a restart, and the router votes after 1.6 s. Pictures are back 2.6 s after a power cut.

@@ -285,7 +285,8 @@ Standing Member::standing(MonoTime now) const {
                     .closing = closing_};
   if (!is_in_generation_) {
     standing.starting = offer();
-    standing.starting->is_busy_with_ledger = post_.is_fetching(now) || post_.is_waiting_for_time();
+    standing.starting->is_busy_with_ledger = post_.is_waiting_for_time() || post_.is_fetching(now) ||
+                                             (!post_.has_fetch() && !labels_wanted(now).empty());
     return standing;
   }
   standing.place = static_cast<std::uint8_t>(self_);
