@@ -15,6 +15,8 @@ constexpr Duration kWaitForClocks = 2s;
 /// A generation whose seats the show's nodes rule out has this long to meet the other, and prevail.
 constexpr Duration kTimeToPrevail = 5s;
 constexpr Duration kThirdDroppedOutAfter = 500ms;
+/// Copying a ledger is so much quicker than encoding it.
+constexpr std::size_t kCopiesPerEncoding = 2;
 
 /// A router that never stopped, and that saw the third drop out before its partner, is the witness in place
 /// of a silent desk, if the partner's disk is as it was left or nobody could give an order. The disk's own
@@ -63,6 +65,7 @@ void Member::begin_life() {
   is_in_generation_ = false;
   closing_.reset();
   slots_ = Slots(self_, ledger_.next);
+  drop_parcels();
   founding_.forget_try();
   applicant_ = {};
 }
@@ -96,8 +99,13 @@ void Member::start(MonoTime now, const Conditions& conditions, Effects& effects)
   Conditions witnessed = conditions;
   if (const Caller* partner = callers_.of(last_partner_))
     witnessed.desks.is_whole |= may_stand_in_for_desks(conditions.desks, partner->standing);
-  const Founding::Outcome outcome =
-      founding_.poll({now, setup_, witnessed, standing(now), ledger_, callers_});
+  const auto take_time_to_copy = [&] {
+    if (!post_.has_time(now)) return false;
+    post_.charge(now, weight_of(state()) / kCopiesPerEncoding);
+    return true;
+  };
+  const Founding::Outcome outcome = founding_.poll(
+      {now, setup_, witnessed, standing(now), ledger_, callers_, post_.is_fetching(now), take_time_to_copy});
   if (const Proposal* proposal = founding_.proposal())
     papers_.number = std::max(papers_.number, proposal->generation.number);
   if (outcome == Founding::Outcome::kWaits) return;
@@ -133,6 +141,7 @@ void Member::enter(MonoTime now, Ledger ledger, Effects& effects) {
     if (earlier[peer].node == seat.node) peers_[peer].third_hop = earlier[peer].third_hop;
   }
   callers_.forget_ledgers();
+  drop_parcels();
   founding_.finish();
   applicant_ = {};
   starting_since_.reset();
