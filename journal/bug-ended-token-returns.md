@@ -15,6 +15,7 @@ One that was issued before the founding on another machine must still be issued 
 **Test.** `Succession.*`, `ReusedNames.ATokenOfAProductionThatEndedUncounted*`, `EarlyToken.*`, `LiveApply.BecomesAnotherShow*`, `LiveRestore.ThatIsForced*`, and the mutant `tokens-outlast-their-series`.
 
 **Cost.** A new series ends live tokens that name a production too. Both commands say so first. A token that an earlier release issued ahead, for a name that the show had never had, must be issued again.
+Nothing in a saved token tells it from one whose production ended under 5.0.0.
 Versions and tokens have one more member each.
 
 **No fix.** If a name was taken again under 5.0.0, the two teams' tokens are alike in all that was saved but their operators' names.
