@@ -1,5 +1,6 @@
 // All nodes give a frame one timecode, and it keeps it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "node/leap_sync.h"
 #include "time/timecode.h"
@@ -117,6 +118,16 @@ TEST_F(LeapSeconds, ThatNobodyAnnouncedChangeOnlyLaterTimecodes) {
   EXPECT_EQ(label_at_desk(kLeapAt + 11s), "00:00:10:00");
   expect_all_to_have(machines[0].sync->leaps());
   EXPECT_EQ(machines[0].sync->leaps().size(), 2U);
+}
+
+TEST_F(LeapSeconds, KnownBugMoveNoBookingThatWasMadeBeforeTheyWereAnnounced) {
+  run_for(3s);
+  use_leaps(machines[kDesk].sync->leaps());
+  const ShowTime booked = Rate{}.capture(frame_labelled({}, "00:00:05:00", kJuly));
+  ASSERT_EQ(label_at_desk(booked), "00:00:05:00");
+  set_hosts({37s, Leap{kLeapAt, 38s}});
+  run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(label_at_desk(booked), "00:00:05:00"), "00:00:04:00");
 }
 
 TEST_F(LeapSeconds, ThatOneHostAnnouncesOrThatAreCalledOffChangeNothing) {
