@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
-#include "media/galois_matrix.h"
+#include "media/parity_transform.h"
 #include "wire/port.h"
 
 namespace framelock {
@@ -17,16 +17,11 @@ using Coefficients = boost::container::static_vector<std::uint8_t, GaloisMatrix:
 /// A symbol of any length.
 constexpr std::array<std::uint8_t, kMaxBatchBytes> kPadding{};
 
-/// A Cauchy matrix, of which every square part can be inverted. A row does not depend on how many rows are
-/// sent, so copies with different amounts of parity can be merged.
-std::uint8_t coefficient(std::uint32_t parity_row, std::uint32_t data_row) {
-  return gf_inv(parity_row ^ data_row);
-}
-
+/// Rows of `parity` are counted from the first of them.
 Coefficients part_of_matrix(Rows parity, Rows data) {
   Coefficients part;
   for_each_row(parity, [&](std::uint32_t row) {
-    for_each_row(data, [&](std::uint32_t column) { part.push_back(coefficient(row, column)); });
+    for_each_row(data, [&](std::uint32_t column) { part.push_back(parity_coefficient(row, column)); });
   });
   return part;
 }
@@ -35,8 +30,8 @@ Coefficients part_of_matrix(Rows parity, Rows data) {
 /// the parity rows is inverted, which is usually one number.
 Coefficients decoding_matrix(Rows data, Rows used) {
   RowList parity;
-  for_each_row(used & ~data, [&](std::uint32_t row) { parity.push_back(row); });
-  Coefficients square = part_of_matrix(used & ~data, data & ~used);
+  for_each_row(used >> count_rows(data), [&](std::uint32_t row) { parity.push_back(row); });
+  Coefficients square = part_of_matrix(used >> count_rows(data), data & ~used);
   Coefficients inverse(square.size());
   gf_invert_matrix(square.data(), inverse.data(), static_cast<int>(parity.size()));
 
@@ -46,7 +41,7 @@ Coefficients decoding_matrix(Rows data, Rows used) {
     for_each_row(data & used, [&](std::uint32_t column) {
       std::uint8_t sum = 0;
       for (std::size_t i = 0; i < parity.size(); ++i)
-        sum ^= gf_mul(weights[i], coefficient(parity[i], column));
+        sum ^= gf_mul(weights[i], parity_coefficient(parity[i], column));
       matrix.push_back(sum);
     });
     for (const std::uint8_t weight : weights) matrix.push_back(weight);
@@ -54,10 +49,13 @@ Coefficients decoding_matrix(Rows data, Rows used) {
   return matrix;
 }
 
+GaloisMatrix matrix_of(const Shape& shape, const Coefficients& coefficients) {
+  return {{coefficients.data(), coefficients.size()}, shape.data_rows};
+}
+
 /// Works out the rows `to` from the rows `from`, in each block from `first` up to `end`.
 bool combine(const Shape& shape, std::uint32_t first, std::uint32_t end, Rows from, Rows to,
-             const Coefficients& coefficients, SymbolTable& table, Symbols& store) {
-  const GaloisMatrix matrix({coefficients.data(), coefficients.size()}, shape.data_rows);
+             const auto& matrix, SymbolTable& table, Symbols& store) {
   std::array<GaloisMatrix::Operands, 2> operands;  // Of even and odd blocks.
   const auto gather = [&](std::uint32_t block) {
     auto* source = operands[block % 2].sources.data();
@@ -85,8 +83,13 @@ bool combine(const Shape& shape, std::uint32_t first, std::uint32_t end, Rows fr
 bool add_parity(const Shape& shape, Rows rows, SymbolTable& table, Symbols& store) {
   const Rows data = first_rows(shape.data_rows);
   table.resize(shape.index(std::bit_width(rows | data), 0));
-  return combine(shape, 0, shape.blocks, data, rows & ~data, part_of_matrix(rows & ~data, data), table,
-                 store);
+  const auto add_by = [&](const auto& matrix) {
+    return combine(shape, 0, shape.blocks, data, rows & ~data, matrix, table, store);
+  };
+  const Rows parity = rows >> shape.data_rows;
+  const ParityTransform transform(parity, shape.data_rows);
+  return transform.is_quicker(store.symbol_bytes()) ? add_by(transform)
+                                                    : add_by(matrix_of(shape, part_of_matrix(parity, data)));
 }
 
 bool restore_data(const Shape& shape, const std::vector<Rows>& held, SymbolTable& table, Symbols& store) {
@@ -99,8 +102,8 @@ bool restore_data(const Shape& shape, const std::vector<Rows>& held, SymbolTable
   for (std::uint32_t first = 0, end = 0; first < shape.blocks; first = end) {
     const Rows used = rows_to_use(held[first]);
     for (end = first + 1; end < shape.blocks && rows_to_use(held[end]) == used;) ++end;
-    if (used != data &&
-        !combine(shape, first, end, used, data & ~used, decoding_matrix(data, used), table, store))
+    if (used != data && !combine(shape, first, end, used, data & ~used,
+                                 matrix_of(shape, decoding_matrix(data, used)), table, store))
       return false;
   }
   return true;

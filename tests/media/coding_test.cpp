@@ -5,9 +5,9 @@
 #include <cstring>
 
 #include "media/assembly.h"
-#include "media/galois_matrix.h"
 #include "media/nack.h"
 #include "media/packet.h"
+#include "media/parity_transform.h"
 #include "media/pictures.h"
 #include "wire/codec.h"
 #include "wire/packed.h"
@@ -90,6 +90,29 @@ RC_GTEST_PROP(GaloisMatrix, EveryEngineGivesTheSameBytesAndWritesNoOthers, (std:
     return results;
   };
   RC_ASSERT(product_by(GaloisMatrix::quickest_engine()) == product_by(GaloisMatrix::Engine::kIsal));
+}
+
+RC_GTEST_PROP(ParityTransform, GivesTheSameBytesAsTheMatrixAndWritesNoOthers, (std::uint64_t seed)) {
+  std::mt19937_64 random(seed);
+  const std::size_t columns = 1 + random() % Shape::kMaxDataRows;
+  const Rows parity = (random() & first_rows(1 + random() % (kMaxRows - 1))) | Rows{1} << random() % 63;
+  const std::size_t rows = count_rows(parity);
+  const std::size_t bytes = 31 + draw_bytes(13);
+  if (!ParityTransform::is_possible(bytes)) return;
+  const Buffer sources = noise(columns * bytes, seed);
+  const auto product_by = [&](const auto& matrix) {
+    Buffer results(rows * (bytes + 1), 0x55);
+    GaloisMatrix::Operands operands{};
+    for (std::size_t at = 0; at < columns; ++at) operands.sources.at(at) = &sources[at * bytes];
+    for (std::size_t at = 0; at < rows; ++at) operands.results.at(at) = &results[at * (bytes + 1)];
+    matrix.multiply(operands, bytes, operands);
+    return results;
+  };
+  Buffer coefficients;
+  for_each_row(parity, [&](std::uint32_t row) {
+    for (std::uint32_t at = 0; at < columns; ++at) coefficients.push_back(parity_coefficient(row, at));
+  });
+  RC_ASSERT(product_by(ParityTransform(parity, columns)) == product_by(GaloisMatrix(coefficients, columns)));
 }
 
 RC_GTEST_PROP(Erasure, AnyRowsOfEachBlockRebuildTheFrame, (std::uint64_t seed)) {
