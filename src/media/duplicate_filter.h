@@ -12,19 +12,27 @@ class DuplicateFilter {
  public:
   /// How many of the run's packets have not come before.
   std::uint32_t count_new(const PacketRun& run) {
-    constexpr std::uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
-    const std::uint64_t origin = (run.header.session + run.path) * kGoldenRatio >> 32U;
     std::uint32_t count = 0;
     for (std::size_t at = 0; at < run.size; ++at) {
-      const auto mark =
-          static_cast<std::uint32_t>(origin + PacketHeader::at(run.bytes_of(at).data()).counter);
+      const std::uint32_t mark = mark_of(run, PacketHeader::at(run.bytes_of(at).data()).counter);
       count += std::exchange(marks_[mark % kMarks], mark) != mark ? 1 : 0;
     }
     return count;
   }
+  /// The marks are seldom in cache, so they are fetched while the run is dealt with.
+  void expect(const PacketRun& run) const {
+    constexpr std::size_t kInLine = 16;
+    for (std::size_t at = 0; at < run.size + kInLine - 1; at += kInLine)
+      __builtin_prefetch(&marks_[mark_of(run, run.header.counter + at) % kMarks]);
+  }
 
  private:
   static constexpr std::size_t kMarks = 16'384;
+
+  static std::uint32_t mark_of(const PacketRun& run, std::uint64_t counter) {
+    constexpr std::uint64_t kGoldenRatio = 0x9e37'79b9'7f4a'7c15;
+    return static_cast<std::uint32_t>(((run.header.session + run.path) * kGoldenRatio >> 32U) + counter);
+  }
 
   std::vector<std::uint32_t> marks_ = std::vector<std::uint32_t>(kMarks);
 };

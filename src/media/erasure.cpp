@@ -57,6 +57,7 @@ GaloisMatrix matrix_of(const Shape& shape, const Coefficients& coefficients) {
 bool combine(const Shape& shape, std::uint32_t first, std::uint32_t end, Rows from, Rows to,
              const auto& matrix, SymbolTable& table, Symbols& store) {
   std::array<GaloisMatrix::Operands, 2> operands;  // Of even and odd blocks.
+  std::size_t coming = std::size_t{end - first} * count_rows(to);
   const auto gather = [&](std::uint32_t block) {
     auto* source = operands[block % 2].sources.data();
     for_each_row(from, [&](std::uint32_t row) {
@@ -64,7 +65,7 @@ bool combine(const Shape& shape, std::uint32_t first, std::uint32_t end, Rows fr
       *source++ = shape.is_padding(index) ? kPadding.data() : table[index];
     });
     const auto results = std::span(operands[block % 2].results).first(count_rows(to));
-    std::ranges::generate(results, [&] { return store.add(); });
+    std::ranges::generate(results, [&] { return store.add(coming--); });
     return std::ranges::count(results, nullptr) == 0;
   };
   if (!gather(first)) return false;

@@ -89,7 +89,7 @@ FrameSlot* Merger::join_slices(MonoTime now, Scan& scan, FrameSlot* slot) {
 }
 
 const std::uint8_t* Merger::decrypt_into(Symbols& store, const PacketRun& run, std::size_t at) {
-  std::uint8_t* symbol = store.add();
+  std::uint8_t* symbol = store.add(run.size - at);
   if (symbol == nullptr) return nullptr;  // The pool counts it.
   if (run.header.scan != 0 || run.header.frame_bytes > 2 * pool_->symbol_bytes()) store.prefetch_ahead();
   if (!decryptor_.decrypt(run, at, symbol)) {
@@ -168,7 +168,8 @@ Nack Merger::nack(Id flow, FrameNumber frame) {
 }
 
 FrameSlot& Merger::claim(Id flow, FrameNumber frame, FrameWindow window) {
-  auto& [ring, open] = rings_[flow];
+  auto& [ring, open, newest] = rings_[flow];
+  newest = std::max(newest, frame);
   if (std::ranges::count(open, frame) == 0) open.push_back(frame);
   const std::size_t length = std::bit_ceil(static_cast<std::size_t>(window.last - window.first + 3));
   if (ring.size() < length) {
@@ -190,9 +191,10 @@ void Merger::sweep(FrameWindow window, const std::function<bool(Id, FrameSlot&)>
       slot.assembly.reset();
       return slot.closed = true;
     });
-    const bool in_use = !entry->second.open.empty() || std::ranges::any_of(slots, [&](const FrameSlot& slot) {
-      return window.contains(slot.frame);
-    });
+    const auto is_in_window = [&](const FrameSlot& slot) { return window.contains(slot.frame); };
+    const FrameNumber newest = entry->second.newest;
+    const bool in_use = !entry->second.open.empty() || window.contains(newest) ||
+                        (newest > window.last && std::ranges::any_of(slots, is_in_window));
     entry = in_use ? std::next(entry) : rings_.erase(entry);
   }
 }

@@ -75,6 +75,7 @@ class Merger {
     std::vector<FrameSlot> slots;
     /// The frames that a sweep has yet to close. They are few, and the other slots are seldom in cache.
     std::vector<FrameNumber> open;
+    FrameNumber newest = -1;
   };
   Taken refuse(const PacketRun& run, Count why);
   /// `header` is the run's, with the frame's size and version if they are slices.

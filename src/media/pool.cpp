@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <new>
 #include <utility>
 
@@ -37,62 +38,87 @@ SymbolPool::Account& SymbolPool::account_of(Id id) {
   }
 }
 
-SymbolPool::Page SymbolPool::take_page(std::size_t spare_bytes) {
-  static_assert(std::atomic<Top>::is_always_lock_free);
-  std::size_t used = used_pages_;
-  do {
-    if (page_bytes() + spare_bytes > (pages_ - used) * page_bytes()) {
-      ++refusals_;
-      return kNoPage;
-    }
-  } while (!used_pages_.compare_exchange_weak(used, used + 1));
-
-  // A page is now set aside for this thread, either on the stack or among those never used.
-  for (;;) {
-    if (Top top = free_; top.page != kNoPage) {
-      if (free_.compare_exchange_weak(top, {link_of(top.page), top.changes + 1})) return top.page;
-    } else if (Page page = never_used_; page < pages_ && never_used_.compare_exchange_weak(page, page + 1)) {
-      return page;
-    }
-  }
+void SymbolPool::append(Chain& chain, const Chain& more) const {
+  if (more.pages == 0) return;
+  if (chain.pages > 0) link_of(chain.last).store(more.first, std::memory_order_relaxed);
+  chain = {chain.pages > 0 ? chain.first : more.first, more.last, chain.pages + more.pages};
 }
 
-void SymbolPool::give_back(Page first, Page last, std::size_t count) {
+SymbolPool::Chain SymbolPool::take_pages(std::size_t wanted, std::size_t spare_bytes) {
+  const std::size_t spare_pages = (spare_bytes + page_bytes() - 1) / page_bytes();
+  std::size_t used = used_pages_;
+  std::size_t count = 0;
+  do {
+    if (used + spare_pages >= pages_) {
+      ++refusals_;
+      return {};
+    }
+    // Each page that an account takes is also one more that it must leave.
+    count = std::clamp<std::size_t>((pages_ - used - spare_pages) / 2, 1, wanted);
+  } while (!used_pages_.compare_exchange_weak(used, used + count));
+
+  // So many are now set aside for this thread, either on the stack or among those never used.
+  Chain chain;
+  while (chain.pages < count) {
+    if (free_.load().page != kNoPage) {
+      append(chain, pop(count - chain.pages));
+    } else if (Page page = never_used_; page < pages_ && never_used_.compare_exchange_weak(page, page + 1)) {
+      append(chain, {page, page, 1});
+    }
+  }
+  return chain;
+}
+
+SymbolPool::Chain SymbolPool::pop(std::size_t most) {
+  static_assert(std::atomic<Top>::is_always_lock_free);
+  Top top = free_;
+  Chain chain{top.page};
+  Page next = top.page;
+  for (; chain.pages < most && next != kNoPage; ++chain.pages) {
+    chain.last = next;
+    next = link_of(next);
+  }
+  return free_.compare_exchange_weak(top, {next, top.changes + 1}) ? chain : Chain{};
+}
+
+void SymbolPool::give_back(const Chain& chain) {
   Top top = free_;
   do {
-    link_of(last).store(top.page, std::memory_order_relaxed);
-  } while (!free_.compare_exchange_weak(top, {first, top.changes + 1}));
-  used_pages_ -= count;
+    link_of(chain.last).store(top.page, std::memory_order_relaxed);
+  } while (!free_.compare_exchange_weak(top, {chain.first, top.changes + 1}));
+  used_pages_ -= chain.pages;
 }
 
 Symbols::~Symbols() {
-  if (!pool_ || pages_ == 0) return;
-  pool_->give_back(first_, last_, pages_);
+  if (!pool_ || chain_.pages == 0) return;
+  pool_->give_back(chain_);
   if (account_ == nullptr) return;
-  const std::size_t bytes = pages_ * pool_->page_bytes() + table_bytes_;
+  const std::size_t bytes = chain_.pages * pool_->page_bytes() + table_bytes_;
   const std::size_t charged = account_->charged_bytes.fetch_sub(bytes);
   invariant(charged >= bytes, "an account gives back no more than it took");
 }
 
-bool Symbols::add_page() {
-  const std::size_t surcharge = pages_ == 0 ? table_bytes_ : 0;
-  const SymbolPool::Page page =
-      pool_->take_page(account_ == nullptr ? 0 : account_->charged_bytes + surcharge);
-  if (page == SymbolPool::kNoPage) return false;
-  if (account_ != nullptr) account_->charged_bytes += pool_->page_bytes() + surcharge;
-  if (pages_++ == 0) {
-    first_ = page;
+bool Symbols::turn_page(std::size_t coming_pages) {
+  if (page_ == chain_.last) {
+    const std::size_t surcharge = chain_.pages == 0 ? table_bytes_ : 0;
+    const SymbolPool::Chain more =
+        pool_->take_pages(coming_pages, account_ == nullptr ? 0 : account_->charged_bytes + surcharge);
+    if (more.pages == 0) return false;
+    if (account_ != nullptr) account_->charged_bytes += more.pages * pool_->page_bytes() + surcharge;
+    pool_->append(chain_, more);
+    page_ = more.first;
   } else {
-    pool_->link_of(last_).store(page, std::memory_order_relaxed);
+    page_ = pool_->link_of(page_);
   }
-  last_ = page;
   place_ = 0;
   return true;
 }
 
 void Symbols::prefetch_ahead() const {
   const std::size_t place = place_ + 1;
-  const SymbolPool::Page page = place < SymbolPool::kPageSymbols ? last_ : pool_->free_.load().page;
+  SymbolPool::Page page = page_;
+  if (place >= SymbolPool::kPageSymbols)
+    page = page_ == chain_.last ? pool_->free_.load().page : pool_->link_of(page_).load();
   if (page != SymbolPool::kNoPage)
     prefetch({pool_->symbol_at(page, place % SymbolPool::kPageSymbols), symbol_bytes()});
 }

@@ -64,9 +64,18 @@ class SymbolPool {
   /// The next among the free pages, or among its frame's.
   std::atomic_ref<Page> link_of(Page page) const;
   Account& account_of(Id id);
-  /// kNoPage at the limit, or if less than `spare_bytes` would be left.
-  Page take_page(std::size_t spare_bytes);
-  void give_back(Page first, Page last, std::size_t count);
+  /// Pages that are linked one to the next.
+  struct Chain {
+    Page first = kNoPage;
+    Page last = kNoPage;
+    std::size_t pages = 0;
+  };
+  void append(Chain& chain, const Chain& more) const;
+  /// Fewer than `wanted`, or none, at the limit or if less than `spare_bytes` would be left.
+  Chain take_pages(std::size_t wanted, std::size_t spare_bytes);
+  /// At most so many of the free ones. None if another thread came between.
+  Chain pop(std::size_t most);
+  void give_back(const Chain& chain);
 
   std::size_t symbol_bytes_;
   std::size_t stride_;
@@ -94,15 +103,18 @@ class Symbols {
   ~Symbols();
 
   std::size_t symbol_bytes() const { return pool_->symbol_bytes(); }
-  /// Room for one more symbol, or null at the pool's limit.
-  std::uint8_t* add() {
-    return place_ < SymbolPool::kPageSymbols || add_page() ? pool_->symbol_at(last_, place_++) : nullptr;
+  /// Room for one more symbol, or null at the pool's limit. All threads meet at the pool, so if it has to go
+  /// there it takes room for all that are `coming`, this one included.
+  std::uint8_t* add(std::size_t coming = 1) {
+    constexpr std::size_t kInPage = SymbolPool::kPageSymbols;
+    const bool has_room = place_ < kInPage || turn_page((coming + kInPage - 1) / kInPage);
+    return has_room ? pool_->symbol_at(page_, place_++) : nullptr;
   }
   /// The room of a whole page of them, for bytes that are not symbols yet. Empty at the pool's limit.
-  MutableBytes add_whole_page() {
-    if (!add_page()) return {};
+  MutableBytes add_whole_page(std::size_t coming_bytes = 1) {
+    if (!turn_page((coming_bytes + pool_->page_bytes() - 1) / pool_->page_bytes())) return {};
     place_ = SymbolPool::kPageSymbols;
-    return {pool_->symbol_at(last_, 0), pool_->page_bytes()};
+    return {pool_->symbol_at(page_, 0), pool_->page_bytes()};
   }
   /// Fetches the room that the `add` after next is likely to give.
   void prefetch_ahead() const;
@@ -110,15 +122,14 @@ class Symbols {
   void undo() { --place_; }
 
  private:
-  bool add_page();
+  bool turn_page(std::size_t coming_pages);
 
   std::shared_ptr<SymbolPool> pool_;
   SymbolPool::Account* account_;
   std::size_t table_bytes_;
-  SymbolPool::Page first_ = SymbolPool::kNoPage;
-  SymbolPool::Page last_ = SymbolPool::kNoPage;
-  std::size_t pages_ = 0;
-  std::size_t place_ = SymbolPool::kPageSymbols;  ///< Of the next symbol, in the last page.
+  SymbolPool::Chain chain_;
+  SymbolPool::Page page_ = SymbolPool::kNoPage;   ///< The one that is being filled.
+  std::size_t place_ = SymbolPool::kPageSymbols;  ///< Of the next symbol, in that page.
 };
 
 }  // namespace framelock

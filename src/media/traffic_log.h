@@ -70,6 +70,7 @@ class TrafficLog {
     longest = std::max(longest, wait);
   }
 
+  void expect_arrival(const PacketRun& run) const { duplicates_.expect(run); }
   /// A packet's delay is believed only if it is the newest on its path, and authentic. Otherwise one flipped
   /// bit, or a replay, would look like a queue.
   template <class IsAuthentic>

@@ -31,6 +31,30 @@ TEST(Pool, TouchesWhatIsExpectedAndThenGrowsOnlyAsItIsUsed) {
   EXPECT_EQ(resident_bytes(first, 16 * kMiB), 7 * kMiB);
 }
 
+TEST(Pool, TakesRoomAtOnceForAllThatIsComingAndFillsItBeforeItTakesMore) {
+  constexpr std::size_t kPageBytes = SymbolPool::kPageSymbols * 64;
+  const auto pool = std::make_shared<SymbolPool>(64, 0, 100 * kPageBytes);
+  for (int frame = 0; frame < 2; ++frame) {
+    Symbols symbols(pool);
+    std::set<std::uint8_t*> places;
+    for (std::size_t coming = 3 * SymbolPool::kPageSymbols; coming > 0; --coming) {
+      places.insert(symbols.add(coming));
+      ASSERT_EQ(pool->used_bytes(), 3 * kPageBytes);
+    }
+    EXPECT_EQ(places.size(), 3 * SymbolPool::kPageSymbols);
+  }
+  EXPECT_EQ(pool->used_bytes(), 0);
+}
+
+TEST(Pool, GivesAnAccountTheSameRoomHoweverMuchItAsksForAtOnce) {
+  for (const std::size_t coming : {1, 40, 100'000}) {
+    Symbols symbols(std::make_shared<SymbolPool>(64, 0, 100 * SymbolPool::kPageSymbols * 64), Id{1});
+    std::size_t count = 0;
+    while (symbols.add(coming) != nullptr) ++count;
+    EXPECT_EQ(count, 50 * SymbolPool::kPageSymbols) << coming;
+  }
+}
+
 TEST(Pool, GivesNoPageToTwoThreadsAndLosesNone) {
   constexpr std::size_t kPages = 16;
   const auto pool = std::make_shared<SymbolPool>(64, 0, kPages * SymbolPool::kPageSymbols * 64);
@@ -40,7 +64,8 @@ TEST(Pool, GivesNoPageToTwoThreadsAndLosesNone) {
       // The first goes back first, so the top of the stack returns with another page below it.
       Symbols second(pool);
       Symbols first(pool, Id{mark % 3U});
-      const std::array pages{first.add_whole_page(), second.add_whole_page(), second.add_whole_page()};
+      const std::array pages{first.add_whole_page(), second.add_whole_page(turn % 3000 + 1),
+                             second.add_whole_page()};
       for (const MutableBytes page : pages) std::ranges::fill(page, mark);
       for (const MutableBytes page : pages) {
         if (!page.empty() && page.front() != mark) ++overwritten;
