@@ -84,9 +84,11 @@ std::optional<PacketSet> SealedShares::keep(Share& share, const Assembly& assemb
       counters_.add(shape.is_valid(index) ? Count::kCopies : Count::kMalformed);
       continue;
     }
-    if (share.room.size() < stride) share.room = share.store->add_whole_page();
+    if (share.room.size() < stride) share.room = share.store->add_whole_page((run.size - at) * stride);
     if (share.room.size() < stride) return std::nullopt;
-    streaming_copy(run.bytes_of(at), share.room.data());
+    // Whole lines are quicker, and the start of the next packet fills the last one as well as zeros do.
+    const Bytes rest = run.bytes.subspan(at * run.packet_bytes);
+    streaming_copy(rest.first(std::min(stride, rest.size())), share.room.data());
     share.packets.push_back({share.room.data(), index});
     share.room = share.room.subspan(stride);
     Rows& rows = share.rows[shape.block_of(index)];
@@ -128,9 +130,8 @@ bool SealedShares::open_all(Id flow, FrameNumber frame, Share& share) {
 }
 
 void SealedShares::open(Id flow, FrameNumber frame) {
-  const auto found = shares_.find(key_for(flow, frame));
-  if (found != shares_.end() && open_all(flow, frame, found->second))
-    on_whole(flow, *merger_.find(flow, frame));
+  // An empty share stays, since packets that are read later may have arrived before the frame was wanted.
+  if (open_all(flow, frame, shares_[key_for(flow, frame)])) on_whole(flow, *merger_.find(flow, frame));
 }
 
 void SealedShares::open_for(const Nack& nack) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <emmintrin.h>
+#include <immintrin.h>
 
 #include <cstring>
 
@@ -8,21 +8,30 @@
 
 namespace framelock {
 
+[[gnu::target("avx")]] inline void stream_wide(Bytes lines, std::uint8_t* to) {
+  for (std::size_t at = 0; at < lines.size(); at += sizeof(__m256i))
+    _mm256_stream_si256(reinterpret_cast<__m256i*>(to + at),
+                        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&lines[at])));
+}
+
+inline void stream_lines(Bytes lines, std::uint8_t* to) {
+  if (__builtin_cpu_supports("avx")) return stream_wide(lines, to);
+  for (std::size_t at = 0; at < lines.size(); at += sizeof(__m128i))
+    _mm_stream_si128(reinterpret_cast<__m128i*>(to + at),
+                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(&lines[at])));
+}
+
 /// Copies to memory that is not in cache and will not be read soon. An ordinary store would first fetch each
 /// line, and push something useful out. `to` starts a cache line, and the last line is filled with zeros.
 /// Another processor or a card sees the bytes only after `finish_streaming`.
 inline void streaming_copy(Bytes from, std::uint8_t* to) {
   constexpr std::size_t kLine = 64;
-  const auto copy_line = [&](const std::uint8_t* line) {
-    for (std::size_t at = 0; at < kLine; at += sizeof(__m128i), to += sizeof(__m128i))
-      _mm_stream_si128(reinterpret_cast<__m128i*>(to),
-                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(line + at)));
-  };
-  for (; from.size() >= kLine; from = from.subspan(kLine)) copy_line(from.data());
-  if (from.empty()) return;
+  const std::size_t whole = from.size() / kLine * kLine;
+  stream_lines(from.first(whole), to);
+  if (whole == from.size()) return;
   std::uint8_t last[kLine]{};
-  std::memcpy(last, from.data(), from.size());
-  copy_line(last);
+  std::memcpy(last, &from[whole], from.size() - whole);
+  stream_lines(last, to + whole);
 }
 
 inline void finish_streaming() { _mm_sfence(); }

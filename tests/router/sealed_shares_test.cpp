@@ -86,6 +86,14 @@ TEST_F(Sealing, OpensOnePacketOfEachRunUntilTheFrameIsWanted) {
   EXPECT_EQ(told_whole, 1);
 }
 
+// A worker that is behind wants a frame before it has read any of it.
+TEST_F(Sealing, OpensAsItComesAFrameThatWasWantedFirst) {
+  shares.open(kCamera, kFrame);
+  take_rows(0, kDataRows);
+  EXPECT_EQ(counters[Count::kPacketsKeptSealed], 0);
+  EXPECT_EQ(opened(), shape.symbols);
+}
+
 TEST_F(Sealing, OpensDataAsItComesIfOnlyParityMayWait) {
   sealed = Sealed::kParity;
   take_rows(kDataRows, kDataRows + 2);
