@@ -45,6 +45,17 @@ bool is_replica(const Show& show, const Production& production, Id router) {
                              [&](Id output) { return makes(show.outputs.at(output), router); });
 }
 
+Id merger_of(const Show& show, const Production& production, Id camera, Id hub,
+             const std::vector<Id>& out_of_reach) {
+  if (show.protection != Protection::kDuplicate) return {};
+  std::vector<Id> replicas;
+  std::ranges::copy_if(production.routers, std::back_inserter(replicas), [&](Id router) {
+    return show.nodes.at(router).site == hub && is_replica(show, production, router) &&
+           std::ranges::count(out_of_reach, router) == 0;
+  });
+  return replicas.at(static_cast<std::uint32_t>(camera) / kMaxWorkers % replicas.size());
+}
+
 std::vector<Subscription> frames_on_air(const Show& show, const Output& output, const OutputCuts& cuts,
                                         Duration delay, FrameNumber oldest, FrameNumber horizon) {
   std::vector<Subscription> subscriptions;
@@ -69,7 +80,7 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
 
 std::vector<Subscription> frames_kept_warm(const Show& show, const Production& production,
                                            const CutList& cut_list, FrameNumber oldest, FrameNumber horizon,
-                                           const std::vector<Id>& out_of_reach) {
+                                           Id hub, const std::vector<Id>& out_of_reach) {
   // A venue chooses paths and a pace that only just fit, so while the delay changes it is told the shorter.
   const Duration delay =
       std::min(production.delay_at(show.rate, oldest), production.delay_at(show.rate, horizon));
@@ -97,8 +108,10 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
     for (Subscription& subscription : std::span(subscriptions).subspan(its_first))
       subscription.first_replica = first_replica;
   }
-  for (const Id camera : production.carried)
+  for (const Id camera : production.carried) {
     subscriptions.push_back({camera, 0, kForever, Priority::kCarried, delay});
+    subscriptions.back().first_replica = merger_of(show, production, camera, hub, out_of_reach);
+  }
   Followers followers(show, production);
   // Until a version's frame, a cut brings the sounds that follow it by the older file.
   for (const Show* older : older_settings) followers.add(*older, older->productions.at(production.id));

@@ -9,6 +9,11 @@ bool makes(const Output& output, Id router);
 /// Whether it makes any of the production's outputs.
 bool is_replica(const Show& show, const Production& production, Id router);
 
+/// The replica in `hub` that makes a carried camera's frames whole. None if they are coded, since shares are
+/// only put together for air.
+Id merger_of(const Show& show, const Production& production, Id camera, Id hub,
+             const std::vector<Id>& out_of_reach);
+
 /// The frames that one output airs, as far as they lie between `oldest` and `horizon`.
 std::vector<Subscription> frames_on_air(const Show& show, const Output& output, const OutputCuts& cuts,
                                         Duration delay, FrameNumber oldest, FrameNumber horizon);
@@ -16,7 +21,7 @@ std::vector<Subscription> frames_on_air(const Show& show, const Output& output, 
 /// All that must be on its way to a replica for every camera that the schedule counts as warm.
 std::vector<Subscription> frames_kept_warm(const Show& show, const Production& production,
                                            const CutList& cut_list, FrameNumber oldest, FrameNumber horizon,
-                                           const std::vector<Id>& out_of_reach);
+                                           Id hub, const std::vector<Id>& out_of_reach);
 
 /// When to fetch those frames, given the paths from their venue.
 Need time_need(const Show& show, const Subscription& frames, Id output, const LinkHealth& venue);

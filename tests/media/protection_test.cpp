@@ -44,6 +44,7 @@ RC_GTEST_PROP(Protection, EnoughRowsOutliveAnyOnePathOrHolder, (std::uint32_t tu
   const int peers = *rc::gen::inRange(1, 4);
   Route route = route_of(paths, peers, Cover::kAnyPathOrPeer, *rc::gen::inRange(0, 100) / 100.0);
   route.protection = duplicate ? Protection::kDuplicate : Protection::kCoded;
+  route.first_replica = Id(*rc::gen::inRange(0, 4));
   const Shape shape = draw_shape();
   const auto shares = allot_rows(route, shape, turn);
   for (const Lane& lane : route.lanes) {
@@ -110,6 +111,20 @@ RC_GTEST_PROP(Protection, APathInDoubtCarriesAWholeCopyAndTakesNothingFromTheOth
   const auto shares = allot_rows(route, shape, turn);
   RC_ASSERT(rows_on(shares, 1) == rows_on(allot_rows(route_of(1, 3, Cover::kAnyPathOrPeer), shape, turn), 1));
   RC_ASSERT(count_rows(rows_on(shares, 2)) >= shape.data_rows);
+}
+
+TEST(Protection, AnOddWholeCopyGoesToTheRouterThatMakesTheFrameWhole) {
+  Route route = route_of(4, 3, Cover::kAnyPathOrPeer);
+  route.protection = Protection::kDuplicate;
+  route.first_replica = Id{2};
+  const Rows data = first_rows(kFullRate.data_rows);
+  for (std::uint64_t turn = 0; turn < route.lanes.size(); ++turn) {
+    std::multiset<Id> holders;
+    for (const RowShare& share : allot_rows(route, kFullRate, turn)) {
+      if ((share.rows & data) == data) holders.insert(share.lane.peer);
+    }
+    EXPECT_EQ(holders, (std::multiset{Id{1}, Id{2}, Id{2}, Id{3}})) << turn;
+  }
 }
 
 TEST(Protection, WholeCopiesComeWithALittleParityForTheirHoles) {
