@@ -250,6 +250,40 @@ TEST_F(LinkLayerTest, LentPacketsNeverChangeWhileTheyWaitAndTheirChunksComeBack)
   EXPECT_FALSE(borrower.holds(0) || borrower.holds(1));
 }
 
+TEST_F(LinkLayerTest, PacketsThatJitterScattersAreLentTooAndComeWhole) {
+  start({}, {{.kind = Kind::kJitter, .site = kHubSite, .extra = 20ms}});
+  constexpr std::size_t kBytes = 1400;
+  constexpr std::uint32_t kInBatch = 40;
+  const auto under = layer->under(address_of(kVenue, 1, false).plus(1));
+  Borrower& borrower = under->borrower();
+  SendRing ring;
+  ring.add(borrower);
+  const MutableBytes room = ring.room().first(kInBatch * kBytes);
+  for (std::uint32_t number = 0; number < kInBatch; ++number)
+    std::ranges::copy(packet_of(number, kBytes), &room[number * kBytes]);
+  venue.socket().send({1, address_of(kRouter, 1, true).plus(1), room, kBytes}, {},
+                      [&](int fd, const msghdr& message) { return borrower.send(fd, message, ring); });
+  EXPECT_TRUE(ring.chunks() > 0 && borrower.holds(0));
+  std::vector<Heard> heard = router.hear(kInBatch);
+  ASSERT_EQ(heard.size(), kInBatch);
+  std::ranges::sort(heard, {}, &Heard::number);
+  for (std::uint32_t number = 0; number < kInBatch; ++number)
+    EXPECT_TRUE(heard[number].bytes == packet_of(number, kBytes)) << "packet " << number;
+  EXPECT_FALSE(borrower.holds(0));
+}
+
+// Senders copy for a thread whose doorbell has long been ringing, since it may never give anything back.
+TEST_F(LinkLayerTest, AThreadThatIsBehindShowsThatItStillReads) {
+  start({.delay = 1ms});
+  venue.send_numbers(kRouter, 1000);
+  std::this_thread::sleep_for(100ms);
+  const MonoTime before = emulator_time();
+  ReceiveSpace space;
+  const std::size_t batches = router.socket().receive(space, [](const Batch&, Duration) {});
+  EXPECT_GE(drill::Doorbell(*board, 3).time(), before - 1us);
+  EXPECT_EQ(router.hear(1000 - 20 * batches).size(), 1000 - 20 * batches);
+}
+
 class EitherForm : public LinkLayerTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {

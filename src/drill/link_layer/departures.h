@@ -55,7 +55,7 @@ class Departures {
   void count(std::size_t link, const TrafficCounters& counters) const;
   void dispatch(Sending& sending, std::span<const Survivor> parcel);
   void add_pieces(std::span<const iovec> batch, std::span<const Survivor> parcel);
-  bool transmit(Sending& sending, std::uint16_t port, bool is_line = false);
+  bool transmit(Sending& sending, std::uint16_t port);
   /// Sends the parcel in `pieces_` from the ring's own pages. False if it has to be copied.
   bool lend(Sending& sending, const msghdr& message);
 

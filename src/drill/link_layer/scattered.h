@@ -17,7 +17,7 @@ class Slots {
 
   /// Makes so much room at once, and touches it, since memory is slow at its first use.
   void prepare(std::size_t bytes) { grow(bytes, true); }
-  /// The one that was given back last, which may still be in a cache.
+  /// It starts a cache line.
   std::uint8_t* take();
   void give_back(std::uint8_t* slot) { free_.push_back(slot); }
 

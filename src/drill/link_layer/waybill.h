@@ -1,5 +1,5 @@
-// What goes from a sender's layer to a receiver's, at once and over real sockets. A parcel is a Waybill, the
-// packets of one batch that get through, and a Hold for each if they do not all arrive together.
+// What goes from a sender's layer to a receiver's, at once and over real sockets. A parcel is a Waybill, a
+// Hold for each packet if they do not all arrive together, and the packets of one batch that get through.
 #pragma once
 
 #include "drill/link_layer/loans.h"
