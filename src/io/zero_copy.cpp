@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <array>
+#include <cerrno>
 #include <cstring>
 #include <ctime>
 
@@ -31,8 +32,10 @@ ssize_t ZeroCopy::send(int fd, const msghdr& message, SendRing& ring) {
   iovec data{const_cast<std::uint8_t*>(loan.bytes), batch.size()};
   msghdr lent = message;
   lent.msg_iov = &data;
-  sends_by_.at(loan.chunk) = ++sends_;
-  if (const ssize_t sent = sendmsg(fd, &lent, MSG_ZEROCOPY); sent >= 0) return sent;
+  const ssize_t sent = sendmsg(fd, &lent, MSG_ZEROCOPY);
+  // A send that finds no room, to lock its pages or in the socket, has not begun.
+  if (sent >= 0 || (errno != ENOBUFS && errno != EAGAIN)) sends_by_.at(loan.chunk) = ++sends_;
+  if (sent >= 0) return sent;
   copies_left_ = kCopiesAfterFailure;
   return sendmsg(fd, &message, 0);
 }

@@ -28,8 +28,8 @@ class ZeroCopy final : public Borrower {
   int fd_;
   bool is_supported_;
   std::uint32_t copies_left_ = 0;  ///< Before it tries again.
-  /// A send that fails may or may not have taken a number, so this can be ahead of the kernel's count. Chunks
-  /// are then held a few sends longer than they need be.
+  /// A send that begins and fails may or may not have taken a number, so this can be ahead of the kernel's
+  /// count. Chunks are then held a few sends longer than they need be.
   std::uint64_t sends_ = 0;
   std::uint64_t done_ = 0;                             ///< All before this one are.
   std::map<std::uint64_t, std::uint64_t> done_early_;  ///< Ranges, from the first up to the end.

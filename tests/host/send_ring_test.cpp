@@ -85,6 +85,32 @@ TEST(SendRing, LendsOnlyTheBatchInItsRoomAndNoSmallOne) {
   EXPECT_FALSE(ring.may_lend(Buffer(batch.begin(), batch.end())));
 }
 
+TEST(ZeroCopy, SendsThatTheKernelRefusesToLockHoldNothingThenOrLater) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_MEMLOCK, &limit) != 0 || limit.rlim_cur < 1U << 20)
+    GTEST_SKIP() << "This machine does not let users lock 1 MiB.";
+  in_own_network([&] {
+    const Address to = Address::parse("127.0.0.1:7000").value();
+    const UdpSocket sender(Address::parse("127.0.0.1:9000").value());
+    ZeroCopy zero_copy(sender.fd());
+    SendRing ring;
+    ring.add(zero_copy);
+    const auto send = [&] {
+      sender.send({1, to, ring.room().first(kPacketBytes), kPacketBytes}, {},
+                  [&](int fd, const msghdr& message) { return zero_copy.send(fd, message, ring); });
+    };
+    const rlimit none{0, limit.rlim_max};
+    setrlimit(RLIMIT_MEMLOCK, &none);
+    send();
+    EXPECT_FALSE(zero_copy.holds(0));
+
+    setrlimit(RLIMIT_MEMLOCK, &limit);
+    for (int batch = 0; batch < 30'000; ++batch) send();  // It tries again among these.
+    for (int look = 0; look < 100 && zero_copy.holds(0); ++look) poll(nullptr, 0, 100);
+    EXPECT_FALSE(zero_copy.holds(0));
+  });
+}
+
 // Packets wait in the kernel until their neighbour's address is known.
 TEST(ZeroCopy, APacketThatWaitsInTheKernelOutlastsManyLapsOfTheRing) {
   if (rlimit limit{}; getrlimit(RLIMIT_MEMLOCK, &limit) != 0 || limit.rlim_cur < 1U << 20)
