@@ -86,6 +86,7 @@ class SocketPort final : public Port, public BatchRoom {
   std::uint64_t drops_of_closed_sockets_ = 0;
   MonoTime interfaces_due_ = kNever;
   ReceiveSpace space_;
+  std::size_t bytes_read_ = 0;
   SendRing ring_;
 
   InterruptModerator moderator_;
