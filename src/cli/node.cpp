@@ -11,6 +11,7 @@
 #include "cli/version_search.h"
 #include "desk/api/api_server.h"
 #include "drill/record/instruments.h"
+#include "io/allocator.h"
 #include "io/queued_log.h"
 #include "io/record_folder.h"
 #include "io/store.h"
@@ -44,6 +45,7 @@ struct NodeOptions {
 using OpenProcess = std::function<std::unique_ptr<NodeProcess>()>;
 
 Step run_venue(NodeShow& show, const Platform& /*platform*/, const OpenProcess& open) {
+  keep_freed_memory();
   const auto process = open();
   TallySender tally("venue_tally_packets_total");
   LampGuard guard(tally);
@@ -89,6 +91,7 @@ Step run_idle(NodeShow& show, NodeProcess& process) {
 }
 
 Step run_router(NodeShow& show, const Platform& platform, const OpenProcess& open) {
+  keep_freed_memory();
   std::unique_ptr<NodeProcess> process = open();
   // The store's thread calls back into the router, so it must end first.
   std::optional<Router> router;
