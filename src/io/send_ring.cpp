@@ -39,6 +39,14 @@ void SendRing::map() {
   memory_ = static_cast<std::uint8_t*>(std::align(kChunkBytes, most_chunks_ * kChunkBytes, start, bytes));
 }
 
+void SendRing::add(Borrower& borrower) {
+  borrowers_.push_back(&borrower);
+  const std::size_t bytes = std::min(borrower.expected_bytes(), most_chunks_ * kChunkBytes);
+  if (bytes > 0 && mapping_ == nullptr) map();
+  touched_bytes_ = std::max(touched_bytes_, chunks() * kChunkBytes);
+  for (; touched_bytes_ < bytes; touched_bytes_ += kPageBytes) memory_[touched_bytes_] = 0;
+}
+
 void SendRing::remove(Borrower& borrower) {
   for (std::size_t chunk = 0; chunk < chunks(); ++chunk) {
     if (borrower.holds(chunk)) renew(chunk);
@@ -83,7 +91,7 @@ void SendRing::open_chunk() {
     renew(chunk_);
   } else if (chunk_ == chunks()) {
     opened_.push_back(0);
-    renew(chunk_);
+    for (Borrower* borrower : borrowers_) borrower->forget(chunk_);
   }
   opened_[chunk_] = ++openings_;
   used_ = 0;

@@ -22,6 +22,8 @@ class Borrower {
   virtual bool holds(std::size_t chunk) = 0;
   /// The chunk has new pages, so whatever is still out of the old ones no longer matters.
   virtual void forget(std::size_t chunk) = 0;
+  /// How much it expects to hold at once, if that is more than a chunk. A card gives its pages back sooner.
+  virtual std::size_t expected_bytes() const { return 0; }
 };
 
 /// It is used a chunk at a time, and grows to what is on loan at once. A chunk is written again only when no
@@ -39,7 +41,8 @@ class SendRing final : public BatchRoom {
   SendRing(const SendRing&) = delete;
   SendRing& operator=(const SendRing&) = delete;
 
-  void add(Borrower& borrower) { borrowers_.push_back(&borrower); }
+  /// Touches what it expects to hold, since the first use of a chunk can cost more than a frame can wait.
+  void add(Borrower& borrower);
   /// Not between `room` and the sending of its batch.
   void remove(Borrower& borrower);
 
@@ -65,10 +68,11 @@ class SendRing final : public BatchRoom {
 
   std::size_t most_chunks_;
   std::vector<Borrower*> borrowers_;
-  void* mapping_ = nullptr;  ///< Null until the first loan.
+  void* mapping_ = nullptr;  ///< Null until it is needed.
   std::uint8_t* memory_ = nullptr;
   std::vector<std::uint64_t> opened_;  ///< For each chunk, the count of openings when it was last opened.
   std::uint64_t openings_ = 0;
+  std::size_t touched_bytes_ = 0;
   std::size_t chunk_ = 0;
   std::size_t used_ = kChunkBytes;  ///< Of that chunk, before the batch in the room.
   /// A chunk that comes back soon is still in cache, and batches are sealed straight into it. Any other would

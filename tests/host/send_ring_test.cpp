@@ -9,6 +9,7 @@
 #include "io/udp.h"
 #include "io/zero_copy.h"
 #include "support/own_network.h"
+#include "support/resident.h"
 
 namespace framelock {
 namespace {
@@ -30,8 +31,10 @@ struct Ledger final : Borrower {
   ssize_t send(int /*fd*/, const msghdr& /*message*/, SendRing& /*ring*/) override { return -1; }
   bool holds(std::size_t chunk) override { return held.contains(chunk); }
   void forget(std::size_t chunk) override { held.erase(chunk); }
+  std::size_t expected_bytes() const override { return expected; }
 
   std::set<std::size_t> held;
+  std::size_t expected = 0;
 };
 
 TEST(SendRing, TakesNoMemoryUntilItLendsAndTheSameAgainWhileLoansComeBack) {
@@ -47,6 +50,15 @@ TEST(SendRing, TakesNoMemoryUntilItLendsAndTheSameAgainWhileLoansComeBack) {
   EXPECT_EQ(ring.chunks(), 1);
   const Bytes last = fill(ring, 1);
   EXPECT_EQ(ring.lend(last).bytes, last.data()) << "nor does the first, while the ring is in cache";
+}
+
+TEST(SendRing, TouchesAtTheStartWhatABorrowerExpectsToHold) {
+  SendRing ring;
+  Ledger ledger;
+  ledger.expected = 3 * SendRing::kChunkBytes;
+  ring.add(ledger);
+  auto* const start = const_cast<std::uint8_t*>(ring.lend(fill(ring, 1)).bytes);
+  EXPECT_EQ(resident_bytes(start, 8 * SendRing::kChunkBytes), ledger.expected);
 }
 
 TEST(SendRing, NeverWritesToAChunkThatIsHeld) {

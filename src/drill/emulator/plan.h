@@ -21,6 +21,7 @@ struct EmulatedNode {
   std::vector<EmulatedEndpoint>
       paths;                ///< Indexed by Path. A site's LAN is emulated for all its nodes or none.
   double inbound_mbps = 0;  ///< A guess at what reaches it through the emulator. It sizes shares and memory.
+  double sealed_mbps = 0;   ///< A guess at the most that a gateway seals. It sizes the memory that it lends.
 };
 
 /// Someone on the way who sends nodes extra packets, made from a share of those that they really get.

@@ -63,6 +63,7 @@ class LinkLayer::PathLayer final : public SocketLayer, public Borrower {
   }
   bool holds(std::size_t chunk) override { return lane_->departures.loans().are_out(chunk); }
   void forget(std::size_t chunk) override { lane_->departures.loans().write_off(chunk); }
+  std::size_t expected_bytes() const override { return lane_->departures.loans().expected_bytes(path_); }
 
  private:
   std::shared_ptr<Lane> lane_;

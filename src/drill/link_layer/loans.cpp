@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "media/packet.h"
+
 namespace framelock::drill {
 namespace {
 
@@ -17,6 +19,19 @@ void Loans::give_back(const Board& board, std::uint32_t lender, Ticket ticket) {
   for (std::int64_t seen = number; seen >> kCountBits == ticket.write_offs;) {
     if (number.compare_exchange_weak(seen, seen + 1)) return;
   }
+}
+
+std::size_t Loans::expected_bytes(Path path) const {
+  // A period's frames leave close together, and a parcel may wait to be read.
+  constexpr Duration kMargin = 30ms;
+  const EmulatedNode& node = *board_.threads()[thread_].node;
+  Duration longest{};
+  for (const LinkSettings& link : board_.plan().network.links) {
+    if (link.name.from == node.site && link.name.path == path)
+      longest = std::max(longest, link.delay + link.jitter + kMargin);
+  }
+  const auto bytes = static_cast<std::size_t>(bytes_in(node.sealed_mbps / node.workers, longest));
+  return are_possible() && bytes > SendRing::kChunkBytes ? bytes : 0;
 }
 
 Loans::Ticket Loans::ticket_for(std::size_t chunk) const {

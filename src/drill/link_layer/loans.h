@@ -23,6 +23,8 @@ class Loans {
   Loans(const Board& board, std::uint32_t thread) : board_(board), thread_(thread) {}
 
   bool are_possible() const { return may_lend(board_.threads()[thread_]); }
+  /// What is on its way at once on that path, if the gateway sends every camera.
+  std::size_t expected_bytes(Path path) const;
   Ticket ticket_for(std::size_t chunk) const;
   void note_lent(std::size_t chunk) { ++lent_.at(chunk); }
   bool are_out(std::size_t chunk) const;

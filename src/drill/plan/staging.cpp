@@ -300,6 +300,10 @@ EmulatorPlan Staging::emulator_plan() const {
     const int copies = show->protection == Protection::kCoded ? 2 : show->paths;
     EmulatedNode emulated{node.id, node.site, !show->is_at_venue(node.id), node.workers};
     emulated.inbound_mbps = inbound_streams(*show, node) * mean_mbps * copies;
+    for (const auto& [id, camera] : show->cameras) {
+      if (node.sends(show->flows.at(id)))
+        emulated.sealed_mbps += camera.mbps * (show->protection == Protection::kCoded ? 2.2 : 1.2);
+    }
     for (Path path = 0; path <= show->paths; ++path)
       emulated.paths.push_back(endpoint(machine, node.site, path));
     plan.nodes.push_back(std::move(emulated));
