@@ -86,9 +86,7 @@ std::optional<PacketSet> SealedShares::keep(Share& share, const Assembly& assemb
     }
     if (share.room.size() < stride) share.room = share.store->add_whole_page((run.size - at) * stride);
     if (share.room.size() < stride) return std::nullopt;
-    // Whole lines are quicker, and the start of the next packet fills the last one as well as zeros do.
-    const Bytes rest = run.bytes.subspan(at * run.packet_bytes);
-    streaming_copy(rest.first(std::min(stride, rest.size())), share.room.data());
+    stream_front(run.bytes.subspan(at * run.packet_bytes), run.packet_bytes, share.room.data());
     share.packets.push_back({share.room.data(), index});
     share.room = share.room.subspan(stride);
     Rows& rows = share.rows[shape.block_of(index)];

@@ -2,11 +2,14 @@
 
 #include <immintrin.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "wire/bytes.h"
 
 namespace framelock {
+
+inline constexpr std::size_t kStreamedLine = 64;
 
 [[gnu::target("avx")]] inline void stream_wide(Bytes lines, std::uint8_t* to) {
   for (std::size_t at = 0; at < lines.size(); at += sizeof(__m256i))
@@ -25,13 +28,18 @@ inline void stream_lines(Bytes lines, std::uint8_t* to) {
 /// line, and push something useful out. `to` starts a cache line, and the last line is filled with zeros.
 /// Another processor or a card sees the bytes only after `finish_streaming`.
 inline void streaming_copy(Bytes from, std::uint8_t* to) {
-  constexpr std::size_t kLine = 64;
-  const std::size_t whole = from.size() / kLine * kLine;
+  const std::size_t whole = from.size() / kStreamedLine * kStreamedLine;
   stream_lines(from.first(whole), to);
   if (whole == from.size()) return;
-  std::uint8_t last[kLine]{};
+  std::uint8_t last[kStreamedLine]{};
   std::memcpy(last, &from[whole], from.size() - whole);
   stream_lines(last, to + whole);
+}
+
+/// The same, of the first `bytes` of a batch. It is quicker, since what follows them fills the last line.
+inline void stream_front(Bytes batch, std::size_t bytes, std::uint8_t* to) {
+  streaming_copy(
+      batch.first(std::min(batch.size(), (bytes + kStreamedLine - 1) / kStreamedLine * kStreamedLine)), to);
 }
 
 inline void finish_streaming() { _mm_sfence(); }
