@@ -12,7 +12,8 @@ Its single commits were lost, so a part can be brought over only by reading `git
 | A retry got 400 at a desk that lacked the file | That mend left 2 s open, and needs the desk to know that it lags. Not brought over. |
 | `apply` waited 10 s for a dead production | The wait itself has been replaced. |
 | In a hub of over eight routers, two can share a `holder_bit`, and a push is withheld | It costs a fetch, and no frame. The mend rests on that work's holders. Not brought over. |
-| Parity by FFT, even dealing, and workers that stay on their cores | Not brought over yet. Each was timed in single runs or not at all, and must first be timed alone. |
+| Parity by FFT | Timed alone, and [brought over](parity-by-fft.md). |
+| Even dealing, and workers that stay on their cores | Not brought over yet. Each was timed in single runs or not at all, and must first be timed alone. |
 | Twin receivers' legs differed twice in an hour, during a move | Read from logs, and not reproduced there. |
 
 Its entries are kept as they were written, and their figures are of that code.
