@@ -41,7 +41,7 @@ The gateways' rows for calm `768-flows` are taken from the run with jitter, whos
 | The layer has a gateway's ring touched at the start | Its first use had taken 3 cores as frames began to flow, about 5 ms for each huge page. |
 
 Together, in `every-camera` they are hardly to be told from the noise: 11.29 and 11.93 cores, against 11.89 and 11.93. One of those runs lost a frame at the receiver.
-In the jitter of `768-flows`, nodes and layer took 13.4 cores against 19.0, but the host took 1 to 3 cores of the first run and 0.5 of the last. By items, the gain is about 3.
+In the jitter of `768-flows`, nodes and layer took 13.4 cores against 19.0, but the host took about 3 cores of the dearer run and 1 of the other. By items, the gain is about 3.
 
 **The odd copy.** Four paths and three routers leave one router with two copies, and they took turns. One frame in six then had its only copy at the merging router on the path with jitter.
 That router fetched it from both neighbours, which each opened it and sealed it again. Now a carried camera's subscription names its merger, as one on air names its first replica.
