@@ -480,6 +480,16 @@ TEST_F(LinkLayerTest, WhatADeadSenderHadSentStillArrives) {
   EXPECT_EQ(router.hear(100).size(), 100);
 }
 
+TEST_F(LinkLayerTest, ALineIsOpenedAsTheFirstLargeBatchIsSentAndNotWhenItArrives) {
+  start({.delay = 100s});
+  venue.send(kRouter, full_batch(0), kFullBytes);
+  pollfd ready{router.socket().ready_fd(), POLLIN};
+  ASSERT_EQ(poll(&ready, 1, 10'000), 1);
+  ReceiveSpace space;
+  EXPECT_EQ(router.socket().receive(space, [](const Batch&, Duration) {}), 0);
+  EXPECT_NE(board->number(drill::Board::Kind::kLine, 3, drill::line_from(kVenueSite, 1)), 0);
+}
+
 TEST_F(LinkLayerTest, ANodeThatAsksEarlyGetsNothing) {
   start({.delay = 100s});
   ReceiveSpace space;

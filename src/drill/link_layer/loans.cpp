@@ -22,8 +22,8 @@ void Loans::give_back(const Board& board, std::uint32_t lender, Ticket ticket) {
 }
 
 std::size_t Loans::expected_bytes(Path path) const {
-  // A period's frames leave close together, and a parcel may wait to be read.
-  constexpr Duration kMargin = 30ms;
+  // A parcel also waits for a reader that is behind, and that is the worst time to grow.
+  constexpr Duration kMargin = 100ms;
   const EmulatedNode& node = *board_.threads()[thread_].node;
   Duration longest{};
   for (const LinkSettings& link : board_.plan().network.links) {
