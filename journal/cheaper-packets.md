@@ -37,8 +37,9 @@ The gateways' rows for calm `768-flows` are taken from the run with jitter, whos
 | The layer streams scattered packets to their slots, and reads two large parcels at a time, not eight | 0.79 cores became about 0.3. The reads fell from 933 samples to 650. |
 | A sweep knows a ring's newest frame | 0.09 cores became 0.04 in jitter. At full size it had been 0.3. |
 | The marks against second deliveries are fetched ahead | The wait for them fell from 48% of their function to 16%, but the function gained 0.05 cores at most. |
-| The allocator keeps freed memory for a second | `madvise` had taken 0.04 to 0.2 cores, mostly to wait for other cores. With 10 s it took none. |
-| The layer has a gateway's ring touched at the start | Its first use had taken 3 cores as frames began to flow, about 5 ms for each huge page. |
+| The allocator keeps freed memory for a second | `madvise` had taken 0.04 to 0.2 cores, mostly to wait for other cores. Now it takes under 0.01. |
+| The layer has a gateway's ring touched at the start | Its first use had taken 3 cores as frames began to flow, about 5 ms for each huge page. Room for 30 ms beyond the path's delay still left 2 cores of faults whenever routers lagged, so it is 100. That is up to 370 MB for each gateway. |
+| The layer opens a line as its first large batch leaves, and not when that arrives | Until then packets wait in the reader's heap. With this and the ring, `768-flows` at 200 began with 1.5 cores of faults for 0.2 s, and not 6.4. |
 
 Together, in `every-camera` they are hardly to be told from the noise: 11.29 and 11.93 cores, against 11.89 and 11.93. One of those runs lost a frame at the receiver.
 In the jitter of `768-flows`, nodes and layer took 13.4 cores against 19.0, but the host took about 3 cores of the dearer run and 1 of the other. By items, the gain is about 3.
@@ -57,6 +58,8 @@ A failure costs what the worst turn did before. The price is that a show's only 
 | Read one large batch at a time, not two | No change. |
 | Fetch all of a frame's slot as it is found | No change. |
 | Fetch scattered packets with the non-temporal hint, or five ahead | 1,798 and 1,246 samples, against 1,096. |
+| Fetch the symbols that are to be sealed less, later or not at all | 12,200 to 12,400 samples, against 11,838. |
+| Decrypt into the cache, and stream the symbol to the pool | About 1% of `768-flows`' routers. A frame on air would then be cold for its output. |
 | Symbols of 1,376 bytes, which are whole blocks of the cipher | Alone, 224 ns for 254, which would be 2% of all. It takes 0.9% more packets, and was not built. |
 
 My wrong guess was that a copy which is quicker alone would be so in a drill. There, every core waits for the same memory at the same moment.

@@ -45,15 +45,18 @@ bool is_replica(const Show& show, const Production& production, Id router) {
                              [&](Id output) { return makes(show.outputs.at(output), router); });
 }
 
-Id merger_of(const Show& show, const Production& production, Id camera, Id hub,
-             const std::vector<Id>& out_of_reach) {
-  if (show.protection != Protection::kDuplicate) return {};
-  std::vector<Id> replicas;
-  std::ranges::copy_if(production.routers, std::back_inserter(replicas), [&](Id router) {
+Mergers::Mergers(const Show& show, const Production& production, Id hub,
+                 const std::vector<Id>& out_of_reach) {
+  if (show.protection != Protection::kDuplicate) return;
+  std::ranges::copy_if(production.routers, std::back_inserter(replicas_), [&](Id router) {
     return show.nodes.at(router).site == hub && is_replica(show, production, router) &&
            std::ranges::count(out_of_reach, router) == 0;
   });
-  return replicas.at(static_cast<std::uint32_t>(camera) / kMaxWorkers % replicas.size());
+}
+
+Id Mergers::of(Id camera) const {
+  return replicas_.empty() ? Id{}
+                           : replicas_[static_cast<std::uint32_t>(camera) / kMaxWorkers % replicas_.size()];
 }
 
 std::vector<Subscription> frames_on_air(const Show& show, const Output& output, const OutputCuts& cuts,
@@ -108,9 +111,10 @@ std::vector<Subscription> frames_kept_warm(const Show& show, const Production& p
     for (Subscription& subscription : std::span(subscriptions).subspan(its_first))
       subscription.first_replica = first_replica;
   }
+  const Mergers mergers(show, production, hub, out_of_reach);
   for (const Id camera : production.carried) {
     subscriptions.push_back({camera, 0, kForever, Priority::kCarried, delay});
-    subscriptions.back().first_replica = merger_of(show, production, camera, hub, out_of_reach);
+    subscriptions.back().first_replica = mergers.of(camera);
   }
   Followers followers(show, production);
   // Until a version's frame, a cut brings the sounds that follow it by the older file.

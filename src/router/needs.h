@@ -9,10 +9,16 @@ bool makes(const Output& output, Id router);
 /// Whether it makes any of the production's outputs.
 bool is_replica(const Show& show, const Production& production, Id router);
 
-/// The replica in `hub` that makes a carried camera's frames whole. None if they are coded, since shares are
-/// only put together for air.
-Id merger_of(const Show& show, const Production& production, Id camera, Id hub,
-             const std::vector<Id>& out_of_reach);
+/// The replicas in one hub that make a production's carried cameras whole. There are none for coded frames,
+/// since shares are only put together for air.
+class Mergers {
+ public:
+  Mergers(const Show& show, const Production& production, Id hub, const std::vector<Id>& out_of_reach);
+  Id of(Id camera) const;
+
+ private:
+  std::vector<Id> replicas_;
+};
 
 /// The frames that one output airs, as far as they lie between `oldest` and `horizon`.
 std::vector<Subscription> frames_on_air(const Show& show, const Output& output, const OutputCuts& cuts,
