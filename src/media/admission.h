@@ -6,22 +6,28 @@
 #include <functional>
 #include <span>
 
+#include "media/lag_watch.h"
 #include "media/subscription.h"
 
 namespace framelock {
 
 /// How one worker is coping.
 struct WorkerLoad {
-  bool is_overloaded = false;  ///< As in LagWatch, now or a moment ago.
+  StandingQueue late;      ///< Of all that is late.
+  StandingQueue too_late;  ///< Of what is later than its frames can spare.
   Duration lag{};
+  Duration spared{};  ///< The part of its lag that its frames can spare. None while its sockets overflow.
   // Since it started.
-  Duration time_behind{};
+  Duration time_too_late{};
   Duration cpu_time{};
   Duration busy_time{};  ///< As in Host.
-
-  Duration spared{};  ///< The part of its lag that its frames can spare. None while its sockets overflow.
-  bool is_in_time = false;  ///< If it is overloaded, they can spare all of it.
 };
+
+/// A queue of this age is no passing trouble.
+inline constexpr Duration kLastingQueue = 120ms;
+
+/// The share of a node's load that its workers do not get through, if that `queue` of theirs has lasted.
+std::optional<double> shortfall_of(std::span<const WorkerLoad> workers, StandingQueue WorkerLoad::*queue);
 
 /// A flow that is wanted.
 struct FlowClaim {
@@ -44,6 +50,8 @@ class Admission {
     std::function<std::vector<FlowClaim>()> claims;
     /// How many nodes are at work that could stand in for this one: its twin, or its outputs' other replicas.
     int partners = 0;
+    /// Until its queues have gone, it sheds enough more to work them off in this time.
+    Duration drain_time = 1s;
   };
 
   /// Call it about ten times a second, or more.
@@ -53,6 +61,8 @@ class Admission {
   std::optional<Rank> limit() const { return limit_; }
   /// The claims beyond the limit that are indeed not sent, the first in rank first.
   std::vector<FlowClaim> shed() const;
+  /// It was overloaded a moment ago, and had no idle flow left to give up.
+  bool is_cornered(MonoTime now) const;
   /// What the last cut was made for: the worker that was furthest behind, and its load then.
   std::pair<std::size_t, WorkerLoad> cause() const { return cause_; }
 
@@ -75,18 +85,23 @@ class Admission {
   };
 
   void begin_overload(MonoTime now, const Scene& scene);
-  void on_overload(MonoTime now, const Scene& scene);
-  bool cut(MonoTime now, const Scene& scene);
+  void on_overload(MonoTime now, const Scene& scene, double shortfall);
+  bool cut(MonoTime now, const Scene& scene, double shortfall);
   std::optional<Rank> limit_on_air(MonoTime now, const Scene& scene);
+  void end_draining(MonoTime now, const Scene& scene);
   void on_calm(MonoTime now, const Scene& scene);
   void take_back_air(MonoTime now, const Scene& scene);
   void take_back_idle(MonoTime now, double busy);
   double next_budget(MonoTime now, double busy);
   void raise(MonoTime now, std::optional<Rank> limit);
 
+  /// Whether it has waited so long for room that it tries one more idle flow, even if that does not seem to
+  /// fit.
+  bool has_doubts(MonoTime now) const;
   bool limits_air() const;
   /// The limit that lets so many more flows on air.
   Rank limit_with(std::size_t flows) const;
+  bool sends_idle() const;
   double load_sent() const;
   double load_before(Rank limit) const;
   /// The first rank that does not fit. The very first always does.
@@ -104,22 +119,23 @@ class Admission {
   std::pair<std::size_t, WorkerLoad> cause_;
   MonoTime began_;
   MonoTime last_overloaded_ = kLongAgo;
+  MonoTime last_cornered_ = kLongAgo;
   Duration air_lost_before_{};
-  double too_much_ = 0;  ///< The least load that it was seen not to carry.
+  double carried_ = 0;  ///< The load that its workers got through then, less a margin.
   Measure before_overload_;
-  double cpu_in_overload_ = 0;  ///< The share of a core that its busiest worker had.
-  bool has_relapsed_ = false;   ///< It came of a step too far.
   MonoTime cut_is_felt_;
   MonoTime next_cut_;
-  Duration lag_to_beat_{};  ///< A lag that has fallen below this is draining.
+  MonoTime relief_is_felt_;    ///< Of a load that has fallen, whoever cut it.
+  bool has_cut_deep_ = false;  ///< Part of the cut is only to work off the queues.
+  Duration lag_to_beat_{};     ///< A lag that has fallen below this is draining.
 
   // Since the last cut.
   double busiest_ = 0;    ///< The greatest share of its time for which a worker has been busy.
   bool is_full_ = false;  ///< The last measure showed no room for another flow on air.
 
   // For idle flows.
-  Duration patience_ = kFirstPatience;  ///< The calm before it tries a load near one that was too much.
-  double growth_ = 0;                   ///< Of the next such try.
+  Duration patience_{};  ///< The calm before it tries more than it was seen to carry.
+  double growth_ = 0;    ///< Of the next such try.
   MonoTime last_raised_ = kLongAgo;
 
   // For flows on air.

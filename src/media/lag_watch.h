@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <utility>
 
@@ -52,41 +53,78 @@ class OverflowWatch {
   MonoTime rises_until_;
 };
 
+/// A queue of work that does not go away.
+struct StandingQueue {
+  /// For how long it has stood without draining. Zero while it drains, and once it has gone.
+  Duration age{};
+  /// The share of the work that came which its worker has lately not got through.
+  double shortfall = 0;
+};
+
+/// Judges a queue by its least wait in each period, as CoDel does. A burst or a stall raises only the others.
 class LagWatch {
  public:
+  /// A worker with time to spare gets under this in every period.
+  static constexpr Duration kShortLag = 3ms;
+
   /// `lag` is how long the work that it is doing has waited.
   void update(MonoTime now, Duration lag) {
-    const Duration last = std::exchange(last_, lag);
     const Duration since_last = now - std::exchange(updated_, now);
-    if (std::min(last, lag) > kShortLag) time_behind_ += since_last;
-    // Stops that follow each other closely are waits for a core.
-    const bool has_stopped = lag > last + kStop && now - std::exchange(last_stop_, now) > kLasting;
-    if (lag > kShortLag && lag >= least_ && !has_stopped) return;
-    least_ = lag;
-    last_gain_ = std::max(last_gain_, now);
-    if (lag <= kShortLag) last_stop_ = {};
+    const bool was_behind = std::exchange(is_behind_, lag > kShortLag);
+    if (!is_behind_) {
+      queue_ = {};
+      age_ = {};
+      return;
+    }
+    if (!was_behind) {
+      leasts_.fill({lag, now});
+      period_ends_ = now + kPeriod;
+      return;
+    }
+    time_behind_ += since_last;
+    if (now >= period_ends_) {
+      end_period(now);
+      leasts_ = {Wait{lag, now}, leasts_[0], leasts_[1]};
+    }
+    if (lag < leasts_[0].lag) leasts_[0] = {lag, now};
   }
   /// Some of the work that a stop has put off comes only after it, so the lag may grow at first.
   void expect_catching_up(MonoTime now, Duration stop) {
-    if (last_ <= kShortLag) last_gain_ = std::max(last_gain_, now + std::min<Duration>(3 * stop, 1s));
+    if (!is_behind_) excused_until_ = std::max(excused_until_, now + std::min<Duration>(3 * stop, 1s));
   }
-  /// Work keeps waiting, and it gains nothing on it.
-  bool is_overloaded(MonoTime now) const { return now - last_gain_ > kLasting; }
+
+  StandingQueue queue() const { return queue_; }
   Duration time_behind() const { return time_behind_; }
 
  private:
-  /// A worker with time to spare gets under this in every period.
-  static constexpr Duration kShortLag = 3ms;
-  static constexpr Duration kLasting = 120ms;
-  /// Too much work adds far less than this in one turn.
-  static constexpr Duration kStop = 20ms;
+  /// Of frames at the lowest rate. One with a stall in it counts for no more than any other.
+  static constexpr Duration kPeriod = 40ms;
+  /// A queue that falls by less in a period is not draining.
+  static constexpr Duration kLeastGain = 2ms;
 
-  Duration last_{};
-  Duration least_{};  ///< Since it last stopped or had caught up.
+  struct Wait {
+    Duration lag{};
+    MonoTime at;
+  };
+
+  void end_period(MonoTime now) {
+    period_ends_ = now + kPeriod;
+    queue_ = {};
+    if (now < excused_until_ || leasts_[0].lag < leasts_[1].lag - kLeastGain) return;
+    age_ += kPeriod;
+    const double growth = to_seconds(leasts_[0].lag - leasts_[2].lag) /
+                          to_seconds(std::max(leasts_[0].at - leasts_[2].at, kPeriod));
+    queue_ = {age_, std::clamp(growth, 0.0, 1.0)};
+  }
+
+  bool is_behind_ = false;
+  std::array<Wait, 3> leasts_;  ///< Of this period and the two before.
+  MonoTime period_ends_;
+  Duration age_{};
+  StandingQueue queue_;
   Duration time_behind_{};
   MonoTime updated_;
-  MonoTime last_stop_;
-  MonoTime last_gain_;
+  MonoTime excused_until_;
 };
 
 }  // namespace framelock

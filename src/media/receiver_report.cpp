@@ -113,7 +113,8 @@ void ReceiverReporter::acknowledge(MonoTime now, Id peer, Source& source, Durati
 
   // On a route that has become very long, packets that are still on their way must not count as lost.
   const ShowTime time = node_.timebase().show(now);
-  source.settled_to = std::clamp(source.settled_to, time - std::max(source.slowest - kLongRoute, 0ns), time);
+  source.settled_to =
+      std::clamp(source.settled_to, time - std::max(source.slowest + lag_ - kLongRoute, 0ns), time);
   const Interval interval = intervals_before(interval_of(stamp_us(source.settled_to)), kIntervalsToSettle);
   ReceiverReport report{
       .is_port_full = is_port_full, .is_crowded = is_crowded_, .standstills = standstills_.all()};

@@ -58,6 +58,8 @@ class ReceiverReporter {
   /// `lan_wait` is how long packets from its own hub are waiting.
   MonoTime poll(MonoTime now, Duration lan_wait = {});
   void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
+  /// Packets wait this long in its sockets, and must not count as lost meanwhile.
+  void set_lag(Duration lag) { lag_ = lag; }
   /// Whether a queue has just formed on all of a sender's paths. Its word of what it does about that has to
   /// come through the same queue.
   bool is_filling(Id sender) const;
@@ -97,6 +99,7 @@ class ReceiverReporter {
   std::map<Id, Source> sources_;
   bool is_port_full_ = false;
   bool is_crowded_ = false;
+  Duration lag_{};
   MonoTime next_check_;
   MonoTime next_forgetting_;
 };

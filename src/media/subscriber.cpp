@@ -91,8 +91,11 @@ void Subscriber::ask(MonoTime now, std::map<Id, std::vector<Subscription>> by_ve
   }
 }
 
-void Subscriber::set_limit(MonoTime now, std::optional<Rank> limit) {
+void Subscriber::set_limit(MonoTime now, std::optional<Rank> limit, const std::vector<Id>& others) {
   if (std::exchange(limit_, limit) == limit) return;
+  for (const Id venue : others) {
+    for (const Id gateway : node_.show().sites.at(venue).gateways) asked_[gateway].changed = now;
+  }
   for (auto& [venue, asked] : asked_) {
     asked.urged = now;
     if (node_.show().nodes.contains(venue)) tell(now, venue, asked);
@@ -131,7 +134,7 @@ MonoTime Subscriber::poll(MonoTime now) {
   }
   std::erase_if(asked_, [&](const auto& entry) {
     const auto& [venue, asked] = entry;
-    return (asked.subscriptions.empty() && now - asked.changed > 2 * kSubscriptionRepeat) ||
+    return (asked.subscriptions.empty() && !limit_ && now - asked.changed > 2 * kSubscriptionRepeat) ||
            !node_.show().nodes.contains(venue);
   });
   for (auto& [venue, asked] : asked_) {

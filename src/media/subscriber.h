@@ -19,8 +19,8 @@ class Subscriber {
   /// They go with the next message to each venue.
   void set_places(Places places) { places_ = std::move(places); }
   const Places& places() const { return places_; }
-  /// As Admission::limit. Venues hear of a new one at once.
-  void set_limit(MonoTime now, std::optional<Rank> limit);
+  /// As Admission::limit. The venues that it asks hear of a new one at once, and so do the `others`.
+  void set_limit(MonoTime now, std::optional<Rank> limit, const std::vector<Id>& others);
   const std::vector<Id>& out_of_reach() const { return out_of_reach_; }
   MonoTime poll(MonoTime now);
 

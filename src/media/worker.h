@@ -12,8 +12,9 @@ class MediaWorker : public Actor {
   /// Any thread may call these.
   const Counters& counters() const { return kit_.counters; }
   void wake() { kit_.port.wake(); }
-  bool is_overloaded(MonoTime now) const { return now - last_overloaded_.load() < 2 * kBeat; }
-  WorkerLoad load(MonoTime now) const;
+  /// It has had a lasting queue, now or a moment ago. Its frames may well be in time.
+  bool is_overloaded(MonoTime now) const { return now - last_behind_.load() < 2 * kBeat; }
+  WorkerLoad load() const;
 
   /// Does nothing until the clock has locked.
   void receive(MonoTime now, const Batch& batch) final;
@@ -36,23 +37,38 @@ class MediaWorker : public Actor {
   /// For each poll of a worker whose node sheds flows: how long the work that it is doing has waited, and
   /// how much longer that is than its frames can spare.
   void note_lag(MonoTime now, Duration lag, Duration excess);
+  /// It, or a node that sends to it, has stood still for so long. What was put off comes all at once.
+  void expect_catching_up(MonoTime now, Duration stop);
 
   WorkerKit kit_;
 
  private:
+  struct SharedQueue {
+    std::atomic<Duration> age{};
+    std::atomic<double> shortfall{};
+
+    void store(StandingQueue queue) {
+      age.store(queue.age, std::memory_order_relaxed);
+      shortfall.store(queue.shortfall, std::memory_order_relaxed);
+    }
+    StandingQueue load() const { return {age, shortfall}; }
+  };
+
   bool prepare(MonoTime now);
 
   const Latest<Timebase>& shared_timebase_;
   std::shared_ptr<const Timebase> timebase_;
   StandstillWatch standstill_watch_;
   LagWatch lag_watch_;
+  LagWatch excess_watch_;
   OverflowWatch overflow_watch_;
   // What those have found, for the control thread.
-  std::atomic<MonoTime> last_overloaded_{};
-  std::atomic<MonoTime> last_out_of_time_{};
+  SharedQueue late_;
+  SharedQueue too_late_;
+  std::atomic<MonoTime> last_behind_{};
   std::atomic<Duration> last_lag_{};
   std::atomic<Duration> last_spared_{};
-  std::atomic<Duration> time_behind_{};
+  std::atomic<Duration> time_too_late_{};
   MonoTime latest_;  ///< Batches come with the time of their arrival, which may be before the last poll.
 };
 
@@ -83,9 +99,9 @@ struct WorkerPool : WorkerCommons {
     for (const auto& worker : workers) worker->wake();
   }
 
-  std::vector<WorkerLoad> loads(MonoTime now) const {
+  std::vector<WorkerLoad> loads() const {
     std::vector<WorkerLoad> all;
-    for (const auto& worker : workers) all.push_back(worker->load(now));
+    for (const auto& worker : workers) all.push_back(worker->load());
     return all;
   }
 

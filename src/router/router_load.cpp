@@ -10,6 +10,8 @@ namespace {
 constexpr double kOutputLoad = 1.5;
 /// Repeats go on for a while after a venue is back, and probes show heavy loss only now and then.
 constexpr Duration kExcuseLasts = 1s;
+/// Frames on air wait in the same sockets as idle ones, so a queue must go quickly.
+constexpr Duration kDrainTime = 100ms;
 
 /// Calls `visit` with each output of the productions that the router makes outputs of, and its cuts.
 void for_each_output(const Node& router, const RouterLoad::CutLists& cut_lists,
@@ -21,6 +23,19 @@ void for_each_output(const Node& router, const RouterLoad::CutLists& cut_lists,
       if (const Output* output = lookup(show.outputs, id)) visit(*output, cuts);
     }
   }
+}
+
+/// The cameras that others in its hub carry, and are too few to hold alone.
+std::vector<Id> only_held(const Node& router) {
+  const Show& show = router.show();
+  std::vector<Id> cameras;
+  for (const auto& [id, production] : show.productions) {
+    const std::vector<Id> routers = routers_at(show, production, router.self().site);
+    if (!routers.empty() && routers.size() < kLeastHolders &&
+        std::ranges::count(routers, router.self().id) == 0)
+      cameras.insert(cameras.end(), production.carried.begin(), production.carried.end());
+  }
+  return cameras;
 }
 
 std::span<const Id> sources_at(const OutputCuts& cuts, FrameNumber frame) {
@@ -65,13 +80,18 @@ void RouterLoad::note(const SendOutcome& outcome) {
 }
 
 void RouterLoad::update(MonoTime now, std::vector<WorkerLoad> workers, const CutLists& cut_lists) {
-  if (std::ranges::any_of(workers, &WorkerLoad::is_overloaded)) last_overloaded_ = now;
+  if (shortfall_of(workers, &WorkerLoad::late)) last_overloaded_ = now;
   if (now < last_overloaded_ + kExcuseLasts) count_losses(now, cut_lists);
   losses_.clear();
-  admission_.update(
-      now, {std::move(workers), air_lost_, round_trip_ + node_.show().rate.period(),
-            [&] { return claims(now, cut_lists); }, admission_.limit() ? partners(now, cut_lists) : 0});
-  subscriber_.set_limit(now, admission_.limit());
+  const std::optional<Rank> had_limit = admission_.limit();
+  admission_.update(now, {std::move(workers), air_lost_, round_trip_ + node_.show().rate.period(),
+                          [&] { return claims(now, cut_lists); },
+                          admission_.limit() ? partners(now, cut_lists) : 0, kDrainTime});
+  std::vector<Id> venues;
+  if (had_limit != admission_.limit()) {
+    for (const Id camera : only_held(node_)) venues.push_back(node_.show().flows.at(camera).site);
+  }
+  subscriber_.set_limit(now, admission_.limit(), venues);
 }
 
 /// Puts those down to load that have no other cause, since shedding cures no other.
@@ -143,6 +163,7 @@ std::vector<FlowClaim> RouterLoad::claims(MonoTime now, const CutLists& cut_list
   for (const Id production : productions) {
     for (const Id camera : show.productions.at(production).carried) add(camera, Priority::kCarried, 0);
   }
+  for (const Id camera : only_held(node_)) add(camera, Priority::kCarried, 0);
   std::vector<FlowClaim> all;
   for (auto& [camera, claim] : by_camera) {
     claim.is_sent = !is_listed(

@@ -23,6 +23,8 @@ class RouterLoad {
 
   /// Whether its venue has said that it sheds this flow, though this hub wants it on air.
   bool is_off_air(Id flow) const { return is_listed(&SourceStatus::off_air, flow); }
+  /// As in Admission.
+  bool is_cornered(MonoTime now) const { return admission_.is_cornered(now); }
   void report(Status& status) const;
 
  private:

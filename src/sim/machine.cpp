@@ -75,6 +75,11 @@ void Machine::resume() {
   paused_ = false;
 }
 
+void Machine::stall(int thread, Duration span) {
+  MonoTime& busy_until = threads_.at(thread).busy_until;
+  busy_until = std::max(busy_until, now() + span);
+}
+
 MonoTime Machine::now() const { return clock_.mono(world_.now()); }
 
 std::unique_ptr<Observer> Machine::make_observer(WorkerKit& kit) {

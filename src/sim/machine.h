@@ -47,6 +47,8 @@ class Machine final : public Host {
   /// Packets wait in its sockets, as far as there is room.
   void pause() { paused_ = true; }
   void resume();
+  /// One thread alone stands still, as when its core is taken away.
+  void stall(int thread, Duration span);
 
   /// Null unless one is running.
   Node* node() const { return node_.get(); }

@@ -16,7 +16,7 @@ class CarriedStarts {
   /// So much may begin at once.
   static constexpr double kAtOnceMbps = 1200;
   /// The rest begin one by one, each with a new frame, and add this much to the load in a second.
-  static constexpr double kGrowthMbps = 12'000;
+  static constexpr double kGrowthMbps = 4000;
 
   struct Source {
     Id id{};

@@ -183,7 +183,7 @@ MonoTime Publisher::follow_plan(MonoTime now) {
 
 void Publisher::make_plan(MonoTime now, bool afresh) {
   if (afresh) {
-    subscriptions_.note_load(now, workers_.loads(now), workers_.sum(Count::kFramesTooLate));
+    subscriptions_.note_load(now, workers_.loads(), workers_.sum(Count::kFramesTooLate));
     next_fresh_plan_ = node_.slow_beat_after(now);
   }
   publish_plan(subscriptions_.orders(now, afresh));

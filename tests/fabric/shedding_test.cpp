@@ -168,7 +168,7 @@ TEST(Routers, KnownBugAnOverloadCostsTheFirstOutputsNoFrameAsItBegins) {
 }
 
 /// Of hub a's routers only the first makes outputs. Carried cameras are spread over all three.
-TEST(Routers, KnownBugThatOnlyHoldSharesShedWhatTheyCannotCarry) {
+TEST(Routers, ThatOnlyHoldSharesShedWhatTheyCannotCarry) {
   const auto scene_with_slow = [](std::string_view routers) -> Scene {
     return {
         .seconds = 2,
@@ -187,10 +187,8 @@ TEST(Routers, KnownBugThatOnlyHoldSharesShedWhatTheyCannotCarry) {
     ASSERT_GT(shed_in(fabric), 0);
   }
   Fabric fabric(scene_with_slow(R"(["a/r2", "a/r3"])"));
-  const double shed = shed_in(fabric);
+  EXPECT_GT(shed_in(fabric), 0);
   fabric.finish(drill::kCarried);
-  ASSERT_GT(fabric.waived_finding.failures, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shed, 0), "shed");
 }
 
 TEST(Routers, ThatLagALittleShedNoOutputForAVenuesTrouble) {
