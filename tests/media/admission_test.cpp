@@ -27,8 +27,9 @@ class Admitting : public testing::Test {
       const double share = load / capacity;
       worker.lag = std::clamp<Duration>(worker.lag + scaled(kTick, share - 1), 0ms, 150ms);
       behind_for = worker.lag > 3ms ? behind_for + kTick : 0ms;
-      worker.is_overloaded = behind_for > 120ms || keeps_stopping;
-      worker.time_behind += behind_for > 0ms ? kTick : 0ms;
+      worker.late = worker.too_late = {keeps_stopping ? kLastingQueue : behind_for,
+                                       to_seconds(worker.lag) / to_seconds(std::max(behind_for, kTick))};
+      worker.time_too_late += behind_for > 0ms ? kTick : 0ms;
       worker.cpu_time += scaled(
           kTick, only_waits ? 0.01 + 0.001 * load : own_share_of_core * (worker.lag > 0ms ? 1 : share));
       worker.busy_time += scaled(kTick, worker.lag > 0ms ? 1 : own_share_of_core * share);
@@ -131,7 +132,7 @@ TEST_F(Admitting, ALagThatCostsNoPictureNeitherShedsMoreOutputsNorKeepsThemShed)
 
 TEST_F(Admitting, ALagThatOnlyWandersIsNotTakenToBeDraining) {
   claims.resize(8);
-  worker.is_overloaded = true;
+  worker.late = worker.too_late = {kLastingQueue};
   claims.push_back({Id{8}, {Priority::kCarried}, 1});
   for (int tick = 0; tick < 40; ++tick, now += 50ms) {
     worker.lag = 60ms - tick % 7 * 5ms;
@@ -184,6 +185,17 @@ TEST_F(Admitting, ARouterThatOthersCoveredForHasNoLimitOnceItIsWell) {
   EXPECT_GE(admission.limit(), Rank{Priority::kPreview});
   run_for(1500ms, 40);
   EXPECT_EQ(admission.limit(), std::nullopt);
+}
+
+TEST(Shortfall, OneWorkerAmongManyMustBeBehindForLonger) {
+  std::vector<WorkerLoad> workers(12);
+  const auto shortfall = [&] { return shortfall_of(workers, &WorkerLoad::late); };
+  workers.front().late = {600ms, 0.25};
+  EXPECT_EQ(shortfall(), std::nullopt);
+  workers.front().late.age = 1s;
+  EXPECT_EQ(shortfall(), 0.25);
+  for (WorkerLoad& worker : workers) worker.late = {kLastingQueue, 0.25};
+  EXPECT_NEAR(shortfall().value(), 0.25, 1e-9);
 }
 
 TEST(Limits, OneRouterOfThreeIsCoveredForUnlessAnotherIsDown) {

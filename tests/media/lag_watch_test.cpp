@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "media/admission.h"
+
 namespace framelock {
 namespace {
 
@@ -12,7 +14,7 @@ class WatchingLag : public testing::Test {
     bool was_overloaded = false;
     for (const MonoTime end = now + span; now < end; now += 1ms, lag += growth) {
       watch.update(now, lag);
-      was_overloaded |= watch.is_overloaded(now);
+      was_overloaded |= watch.queue().age >= kLastingQueue;
     }
     return was_overloaded;
   }
@@ -41,6 +43,26 @@ TEST_F(WatchingLag, AWorkerThatKeepsWaitingLongForACoreIsOverloaded) {
   run_for(20ms, 0ms);
   bool was_overloaded = false;
   for (int turn = 1; turn <= 8; ++turn, now += 27ms) was_overloaded |= run_for(3ms, turn * 25ms, -1ms);
+  EXPECT_TRUE(was_overloaded);
+}
+
+TEST_F(WatchingLag, ItsGrowthSaysHowMuchDoesNotFit) {
+  run_for(200ms, 0ms, 200us);
+  EXPECT_NEAR(watch.queue().shortfall, 0.2, 0.01);
+}
+
+TEST_F(WatchingLag, TwoStopsInARowAreNoOverloadWhileItGainsBetweenThem) {
+  run_for(20ms, 0ms);
+  now += 50ms;
+  EXPECT_FALSE(run_for(50ms, 50ms, -500us));
+  now += 60ms;
+  EXPECT_FALSE(run_for(170ms, 85ms, -500us));
+}
+
+TEST_F(WatchingLag, StopsThatItNeverMakesUpForAreAnOverload) {
+  bool was_overloaded = false;
+  for (int stop = 1; stop <= 4; ++stop, now += 100ms)
+    was_overloaded |= run_for(150ms, 50ms + stop * 55ms, -300us);
   EXPECT_TRUE(was_overloaded);
 }
 
