@@ -28,13 +28,13 @@ TEST_F(StartingCarried, ASmallShowWaitsForNothing) {
   EXPECT_THAT(at(kStart), testing::IsEmpty());
 }
 
-TEST_F(StartingCarried, ALargeOneGrowsByACameraAPeriodWithNoOldFrames) {
+TEST_F(StartingCarried, ALargeOneGrowsByOneCameraAtATimeWithNoOldFrames) {
   want(24, 300);
   const auto first_frames = at(kStart);
   ASSERT_EQ(first_frames.size(), 20);
   FrameNumber last = kStart;
   for (const auto& [camera, first] : first_frames) EXPECT_GT(first, std::exchange(last, first));
-  EXPECT_EQ(last, kStart + 25);
+  EXPECT_EQ(last, kStart + 75);
   EXPECT_EQ(at(kStart + 5), first_frames);
   EXPECT_THAT(at(last + kDelayFrames + 1), testing::IsEmpty());
 }
