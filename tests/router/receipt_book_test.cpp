@@ -51,6 +51,25 @@ TEST_F(StandingBy, WaitsOnlyWhileReceiptsComeInTime) {
   EXPECT_EQ(when(kFrame + 17), kAtOnce);
 }
 
+TEST_F(StandingBy, HoldsAFrameBackWhileReceiptsComeTooLateToSpareItsFetch) {
+  const auto due = [&](FrameNumber frame) { return show->rate.capture(frame) + 200ms; };
+  const auto sent_at = [&](FrameNumber frame) {
+    return receipts.when_to_send({output, receiver, frame, 0}, FrameTimeline(show->rate, frame, 200ms));
+  };
+  hear(kFrame, 19ms);
+  EXPECT_EQ(sent_at(kFrame + 1), kAtOnce) << "it was too late to spare anything";
+  hear(kFrame + 1, 30ms);
+  EXPECT_EQ(sent_at(kFrame + 1), kNotAtAll);
+  EXPECT_EQ(when(kFrame + 2), kAtOnce);
+  EXPECT_EQ(sent_at(kFrame + 2), due(kFrame + 2) - 20ms);
+  EXPECT_EQ(sent_at(kFrame + 5), due(kFrame + 3) - 20ms) << "two in a row will have had no receipt";
+  receipts.set_hub_whole(false);
+  EXPECT_EQ(sent_at(kFrame + 2), kAtOnce);
+  receipts.set_hub_whole(true);
+  hear(kFrame + 20, 60ms);
+  EXPECT_EQ(sent_at(kFrame + 21), due(kFrame + 21) - 45ms) << "with time in hand it keeps its slack";
+}
+
 TEST_F(StandingBy, InAnotherHubStopsWaitingAfterTwoFramesWithNoReceipt) {
   show = show_with(R"({ name = "p", hub = "a", outputs = 1, survive = "hub" })");
   self = standby_of(*show, show->outputs.at(output), id_of("a"));
