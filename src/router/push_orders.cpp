@@ -1,7 +1,6 @@
 #include "router/push_orders.h"
 
 #include "router/frame_job.h"
-#include "show/large_frames.h"
 
 namespace framelock {
 
@@ -58,11 +57,8 @@ void PushOrders::tell_workers() {
     const NodeConfig* replica = lookup(show.nodes, id);
     if (replica == nullptr) continue;
     const Lane lane = Lane::to(*replica, kLan, replica->paths[kLan].address);
-    for (const PushOrder& order : heard.list.orders) {
-      const Flow* flow = lookup(show.flows, order.flow);
-      pushes.push_back({order, lane, placed_as(show, order.flow), holder_bit(show, id),
-                        flow != nullptr && has_large_frames(*flow)});
-    }
+    for (const PushOrder& order : heard.list.orders)
+      pushes.push_back({order, lane, placed_as(show, order.flow), holder_bit(show, id)});
   }
   std::ranges::sort(pushes, {}, [](const Push& push) { return std::pair(push.order.flow, push.lane.peer); });
   shared_.pushes.publish(std::move(pushes));

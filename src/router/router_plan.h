@@ -44,7 +44,6 @@ struct Push {
   Lane lane;
   Id placed_as{};
   std::uint8_t holder_bit = 0;  ///< The neighbour's.
-  bool has_large_frames = false;
 };
 
 /// A frame of no more packets costs less than a turn to look for it.

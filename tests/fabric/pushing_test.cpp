@@ -91,18 +91,35 @@ TEST(Pushing, LeavesLittleToFetchAtTheEndOfAFrameThatCameInSlices) {
   EXPECT_EQ(lan.fabric.finish().repeats, 0);
 }
 
-TEST(Pushing, OfLargeFramesGoesOnFromTheMomentThatTheQuickestPathIsCut) {
+Scene sliced_on_two_paths(double mbps, bool is_quickest_cut) {
   Scene scene = scene_on("paths = 2, loss = 0");
   scene.links = R"({ between = ["v2", "a"], paths = [1], delay_ms = 24 },
                    { between = ["v2", "a"], paths = [2], delay_ms = 28 },
                    { between = ["v1", "a"], delay_ms = 20 })";
-  scene.events = R"({ at_s = 0.1, do = "cut", site = "v2", paths = [1] })";
+  if (is_quickest_cut) scene.events = R"({ at_s = 0.1, do = "cut", site = "v2", paths = [1] })";
   scene.seconds = 0.4;
-  scene.mbps = 700;
+  scene.mbps = mbps;
   scene.cameras = 1;
   scene.video = ", scan = true";
   scene.delay_ms = 69;
-  Lan lan(scene);
+  return scene;
+}
+
+TEST(Pushing, OfLargeFramesBringsEachReplicaOnlyTheThirdThatItLacks) {
+  Lan lan(sliced_on_two_paths(700, false));
+  const auto packets = lan.between(0s, 400ms);
+  EXPECT_LT(packets.pushed + packets.relayed, 0.85);
+  EXPECT_EQ(lan.fabric.finish().repeats, 0);
+}
+
+TEST(Pushing, OfSmallerFramesAlsoGoesOnWhenTheQuickestPathIsCut) {
+  Lan lan(sliced_on_two_paths(300, true));
+  EXPECT_GT(lan.between(140ms, 220ms).pushed, 0.5);
+  EXPECT_EQ(lan.fabric.finish().repeats, 0);
+}
+
+TEST(Pushing, OfLargeFramesGoesOnFromTheMomentThatTheQuickestPathIsCut) {
+  Lan lan(sliced_on_two_paths(700, true));
   bool is_sliced = false;
   EXPECT_GT(lan.between(140ms, 220ms).pushed, 0.5);
   lan.fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
