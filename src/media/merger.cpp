@@ -60,10 +60,11 @@ PacketSet Merger::hold_slices(Scan& scan, const PacketRun& run, Id account) {
     const std::uint32_t index = run.index_of(at);
     if (index >= kMaxFrameBytes / pool_->symbol_bytes()) {
       counters_.add(Count::kMalformed);
-    } else if (scan.waiting.contains(index)) {
+    } else if (index < scan.waiting.size() && scan.waiting[index] != nullptr) {
       counters_.add(Count::kCopies);
     } else if (const std::uint8_t* symbol = decrypt_into(*scan.store, run, at)) {
-      scan.waiting.emplace(index, symbol);
+      if (index >= scan.waiting.size()) scan.waiting.resize(std::bit_ceil(index + 1));
+      scan.waiting[index] = symbol;
       gained |= PacketSet{1} << at;
     }
   }
@@ -80,8 +81,9 @@ FrameSlot* Merger::join_slices(MonoTime now, Scan& scan, FrameSlot* slot) {
   if (slot->grain()) return nullptr;
   Assembly& assembly = *slot->assembly;
   assembly.share(store);
-  for (const auto& [index, symbol] : waiting) {
-    if (index < assembly.shape().symbols && assembly.needs(index)) assembly.put(index, symbol);
+  for (std::uint32_t index = 0; index < std::min<std::size_t>(waiting.size(), assembly.shape().symbols);
+       ++index) {
+    if (waiting[index] != nullptr && assembly.needs(index)) assembly.put(index, waiting[index]);
   }
   slot->last_arrival = now;
   if (slot->grain()) counters_.add(Count::kFramesMerged);

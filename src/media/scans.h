@@ -18,7 +18,7 @@ struct Scan {
   std::uint32_t frame_bytes = 0;  ///< 0 until the frame has been named.
   std::uint32_t version = 0;
   std::shared_ptr<Symbols> store;
-  boost::container::flat_map<std::uint32_t, const std::uint8_t*> waiting;  ///< By index.
+  std::vector<const std::uint8_t*> waiting;  ///< By index, and null where none has come.
 };
 
 class Scans {
