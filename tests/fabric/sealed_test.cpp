@@ -61,5 +61,20 @@ TEST(PatientReceiver, WaitsLongerOnlyWhileItsFramesComeEarly) {
   EXPECT_EQ(fabric.finish().repeats, 0);
 }
 
+TEST(PatientReceiver, WaitsWithATwinTooAndStillHearsItInTimeToRepeat) {
+  Fabric fabric({.seconds = 2,
+                 .mbps = 100,
+                 .hubs = R"({ name = "a", receivers = 2 })",
+                 .events = R"({ at_s = 1, do = "kill", node = "v2", excuses = ["v2"] })"});
+  fabric.run_to(900ms);
+  const auto silent_frames = [&] {
+    return fabric.sum("a/receiver", "output_frames_total", {{"kind", "left_to_twin"}});
+  };
+  const double before = silent_frames();
+  EXPECT_EQ(fabric.world.machine(id_of("a/receiver")).node()->worker(0).longest_holdoff(), 7ms);
+  EXPECT_EQ(fabric.finish().repeats, 0);
+  EXPECT_EQ(silent_frames(), before);
+}
+
 }  // namespace
 }  // namespace framelock::sim

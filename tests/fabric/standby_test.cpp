@@ -176,11 +176,44 @@ TEST_P(Standby, StopsWaitingWhileTheFirstIsDead) {
 INSTANTIATE_TEST_SUITE_P(, Standby, testing::Values("OneHub", "OneHubTwins", "Hubs", "HubsTwins"),
                          [](const auto& info) { return info.param; });
 
+/// Frames are whole at the receiver about 30 ms before they are due.
+Scene with_little_slack(const std::string& layout) {
+  Scene scene = laid_out(layout);
+  scene.delay_ms = 85;
+  return scene;
+}
+
+TEST(WithLittleSlack, TheStandbyStillSparesItsCopies) {
+  const Scene scene = with_little_slack("OneHubTwins");
+  const auto [first, standby] = replicas_in(scene);
+  Fabric fabric(scene);
+  fabric.run_to(0s);
+  const double before = frames(fabric, standby, "spared");
+  fabric.run_to(2s);
+  EXPECT_GE(frames(fabric, standby, "spared") - before, 90);
+  EXPECT_EQ(fabric.finish().repeats, 0);
+}
+
+TEST(WithLittleSlack, NoFrameIsLostToAFaultOfTheFirstReplicaAmidCuts) {
+  Scene without_leases = laid_out("OneHub");
+  without_leases.production += ", slack_ms = 0";
+  for (Scene scene : {with_little_slack("OneHub"), with_little_slack("OneHubTwins"), without_leases}) {
+    for (const std::string fault : {R"("kill")", R"("pause")", R"("loss", loss = 0.3)"}) {
+      SCOPED_TRACE(fmt::format("{}, {}: {}", scene.hubs, scene.production, fault));
+      scene.seconds = 2;
+      scene.operators = "per_minute = 900, preview_share = 1, remote_share = 0, exact_share = 0";
+      scene.events =
+          fmt::format(R"({{ at_s = 1.2, for_s = 0.5, node = "{}", do = {} }})", replicas_in(scene)[0], fault);
+      EXPECT_EQ(Fabric(scene).finish().repeats, 0);
+    }
+  }
+}
+
 TEST(WithNoSlack, BothReplicasSendEveryFrame) {
   Scene scene = laid_out("OneHub");
-  scene.production += ", slack_ms = 0";
+  scene.delay_ms = 48;
   Fabric fabric(scene);
-  fabric.finish();
+  EXPECT_EQ(fabric.finish().repeats, 0);
   EXPECT_EQ(fabric.sum("a/r", "replica_frames_total", {{"kind", "spared"}}), 0);
 }
 
