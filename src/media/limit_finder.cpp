@@ -55,6 +55,8 @@ constexpr double kMostGrowth = 0.4;
 constexpr double kLiftedAt = 4;
 /// A load that falls below this share has been shed, which may be all that ended its loss.
 constexpr double kSteadyLoad = 0.75;
+/// After a cut, any load overflows until the news has thinned it and the line's queue has drained.
+constexpr Duration kTimeToFit = 1500ms;
 constexpr Duration kLeapShowsIn = 6s;
 constexpr Duration kRelapse = 1min;
 /// A load of this share of the rate is near it. Without one, nothing says that the policer is still there.
@@ -195,7 +197,7 @@ LimitFinder::Change LimitFinder::follow_policer(MonoTime now, const Sample& samp
   cuts_ = 0;
   if (gives_way(now)) rate_ = rate = std::max(rate, kSmoothRate * sample.offered);
   // No shedding has made the load fit, so there is no frame to lose by seeing whether the policer has gone.
-  overflows_ = sample.overflows ? overflows_ + 1 : 0;
+  overflows_ = sample.overflows && now > last_cut_ + kTimeToFit ? overflows_ + 1 : 0;
   if (overflows_ >= kLeastLossySamples && last_near_) {
     leapt_from_ = leapt_from_.value_or(rate);
     last_near_.reset();
