@@ -152,6 +152,8 @@ class ReceiverWorker final : public MediaWorker {
   LoadControl load_{kit_.decryptor};
   std::array<Buffer, 2> sound_parts_;  ///< Kept for their memory.
   MonoTime last_poll_;
+  MonoTime wake_ = kNever;  ///< As the last poll asked.
+  MonoTime reads_until_;    ///< After a hold-up it asks for nothing until then.
   ShowTime next_due_;
   ShowTime next_asking_;
   ShowTime next_keepalives_;

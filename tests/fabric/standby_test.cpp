@@ -209,6 +209,17 @@ TEST(WithLittleSlack, NoFrameIsLostToAFaultOfTheFirstReplicaAmidCuts) {
   }
 }
 
+TEST(WithLittleSlack, AReceiverThatWasPausedAsksForNothingThatWaitsInItsSocket) {
+  Scene scene = with_little_slack("OneHubTwins");
+  scene.events = R"({ at_s = 1, for_s = 0.055, do = "pause", node = "a/receiver" })";
+  Fabric fabric(scene);
+  fabric.run_to(900ms);
+  const double before = fabric.sum("a/r", "media_packets_resent_total");
+  fabric.run_to(1200ms);
+  EXPECT_EQ(fabric.sum("a/r", "media_packets_resent_total"), before);
+  EXPECT_EQ(fabric.finish().repeats, 0);
+}
+
 TEST(WithNoSlack, BothReplicasSendEveryFrame) {
   Scene scene = laid_out("OneHub");
   scene.delay_ms = 48;
