@@ -227,8 +227,11 @@ FrameRepair::Look FrameRepair::repair(ShowTime now, Watch& watch, Trigger& trigg
   const ShowTime turn = has_had_its_turns ? ShowTime::max() : std::max(first_turn, progress.next_fetch);
   // With time in hand, more data may yet come, which is cheaper than decoding.
   const bool is_pressed = !is_carried && now >= timeline.repair(kMaxDelay) && now < timeline.due();
+  // With none, decoding a little is quicker than waiting to see whether it comes by the slower path.
+  const bool is_hurried = !is_carried && start < timeline.capture() + need.usual_arrival;
   if (is_open && !is_whole &&
-      (now >= turn || is_pressed || (progress.fetches > 0 && lacks_little(*slot->assembly)))) {
+      (now >= turn || is_pressed ||
+       ((progress.fetches > 0 || is_hurried) && lacks_little(*slot->assembly)))) {
     is_whole = merger_.rebuild(*slot);
     if (is_whole) effects_.rebuilt.emplace_back(flow, slot);
   }
@@ -245,7 +248,7 @@ FrameRepair::Look FrameRepair::repair(ShowTime now, Watch& watch, Trigger& trigg
       effects_.arrivals.push_back(*arrival);
     return kNoLook;
   }
-  trigger.awaits_symbols |= now >= first_turn;
+  trigger.awaits_symbols |= now >= first_turn || (is_hurried && is_open);
   if (now < turn && progress.fetches == 0)
     return turn == start ? first_look(watch, timeline, start) : Look{turn};
   // The first frame after an outage shows that those before it are lost, and they have no time to lose.

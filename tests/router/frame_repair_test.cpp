@@ -23,13 +23,14 @@ class Repairing : public testing::Test {
     return {{kCamera, 0, kForever, Priority::kOnAir, delay}, Id{1}, 100ms, 40ms, packets};
   }
 
-  /// Hands over that many of a frame's four symbols.
-  void arrive(FrameNumber frame, std::uint32_t symbols) {
+  /// Hands over that many of a frame's symbols, of which the first four are data.
+  void arrive(FrameNumber frame, std::uint32_t symbols, std::uint32_t first = 0) {
     Encryptor encryptor(Bundle{}, Id{10}, 1);
     PacketHeader header = PacketHeader::of(PacketKind::kSource, kCamera, frame);
     header.frame_bytes = 4 * kSymbolBytes;
     encryptor.begin(header, {});
-    for (std::uint32_t index = 0; index < symbols; ++index) encryptor.add(index, Buffer(kSymbolBytes));
+    for (std::uint32_t index = first; index < first + symbols; ++index)
+      encryptor.add(index, Buffer(kSymbolBytes));
     encryptor.batch(kLan, {}).for_each_packet(
         [&](Bytes bytes) { merger.take({}, PacketRun(*Packet::parse(bytes)), kWindow); });
     frames.begin(kCamera, frame);
@@ -63,6 +64,21 @@ TEST_F(Repairing, AWholeFrameCostsNothing) {
   arrive(0, 4);
   run_to(300ms);
   EXPECT_THAT(fetches, IsEmpty());
+}
+
+TEST_F(Repairing, WithNoTimeInHandAFrameThatLacksLittleIsDecodedAsSoonAsItCanBe) {
+  repair.follow({need(110ms)});
+  arrive(0, 3, 1);
+  run_to(80ms);
+  arrive(0, 1, 4);
+  EXPECT_THAT(repair.poll(ShowTime(now)).rebuilt, SizeIs(1));
+}
+
+TEST_F(Repairing, WithTimeInHandTheDataIsWaitedFor) {
+  repair.follow({need(200ms)});
+  arrive(0, 4, 1);
+  run_to(99ms);
+  EXPECT_FALSE(merger.find(kCamera, 0)->grain());
 }
 
 TEST_F(Repairing, AThreadThatIsBehindFirstReadsWhatMayHaveCome) {
