@@ -16,6 +16,8 @@ Four cameras of 1.5 Gbit/s on `uhd`'s paths and delay, simulated on 31 cores for
 Pushing from every path costs routers a quarter more, and gained nothing there. It is kept for an earlier live trial of half of `uhd` with its faults, in which slices alone had 26 repeats, and both had 0, 0, and amid stalls 9 and 33.
 Without it, 0.2% of the data is pushed in the 80 ms after a cut, and all the rest has to be fetched.
 
+Holders have since gone back to [pushing one copy](pushing-one-copy.md), while the quickest path works.
+
 Both are kept to cameras of over 600 Mbit/s. In that trial they cost `long-haul` a third more.
 
 ## What is left
