@@ -28,7 +28,8 @@ class Loop {
   /// Until then, only the time that `poll` returned ends a sleep. For the loop's own thread.
   void hold_until(MonoTime time) { held_until_ = time; }
   /// For the loop's own thread. A control thread that finds no rest gives way to workers too.
-  void set_urgency(Urgency urgency);
+  /// False if the process has no right to real-time priority.
+  bool set_urgency(Urgency urgency);
   /// Waits for the thread to end.
   void stop();
   /// Any thread may call this.

@@ -1,0 +1,36 @@
+#include "io/home_core.h"
+
+#include <sched.h>
+
+#include "io/cores.h"
+
+namespace framelock {
+namespace {
+
+/// Two periods, so that each look takes in the same bursts.
+constexpr Duration kLookEvery = 40ms;
+// Shares of the time.
+constexpr double kLeastBusy = 0.04;
+constexpr double kMostWaiting = 0.15;
+
+}  // namespace
+
+bool HomeCore::is_to_stay(Duration span, RunQueueClock::Times spent, bool is_at_home) {
+  return spent.ran >= scaled(span, kLeastBusy) && (!is_at_home || spent.waited <= scaled(span, kMostWaiting));
+}
+
+void HomeCore::look(MonoTime now) {
+  next_look_ = now + kLookEvery;
+  const bool stays = is_to_stay(now - std::exchange(last_look_, now), clock_.take(), home_.has_value());
+  if (stays == home_.has_value()) return;
+  if (stays) {
+    allowed_ = own_cores();
+    home_ = sched_getcpu();
+    return keep_to_cores({*home_}, pthread_self());
+  }
+  // Somebody may have given it other cores meanwhile.
+  if (own_cores() == std::vector{*home_}) keep_to_cores(allowed_, pthread_self());
+  home_.reset();
+}
+
+}  // namespace framelock
