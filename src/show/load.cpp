@@ -48,15 +48,19 @@ class FastestCameras {
   std::map<Id, std::vector<Answer>> known_;
 };
 
-/// What one worker carries: a venue's cameras, a receiver's outputs, or all that goes in
-/// and out of a router, protection included.
-double worker_mbps(Role role) { return role == Role::kVenue ? 4000 : role == Role::kReceiver ? 2000 : 8000; }
+/// How many workers would be half full with a venue's cameras, a receiver's outputs, or all that goes in and
+/// out of a router, protection included.
+double workers_for(Role role, double mbps) {
+  if (role != Role::kRouter) return mbps / (role == Role::kVenue ? 4000 : 2000);
+  // A router's first worker has the fixed costs.
+  return mbps <= 8000 ? 1 : std::max(2.0, mbps / 10000);
+}
 
-/// Those rates half fill a fast machine's core, so a busy node gets workers to spare. They follow from the
-/// fewest, so that a growing show changes its number, which a reload cannot, no more often for having them.
+/// Fewer workers wake less often, and take larger bunches. But frames that are in a hurry cannot wait their
+/// turn at one, so their nodes get workers to spare.
 int with_spares(Role role, int fewest) {
   if (fewest == 1 || role == Role::kVenue) return fewest;
-  return role == Role::kReceiver ? 2 * fewest : fewest + (fewest + 3) / 4;
+  return role == Role::kReceiver ? 2 * fewest : fewest + (fewest + 1) / 2;
 }
 
 /// A router shares the cameras of its hub's other routers, and takes over from one that fails. So in a hub
@@ -75,14 +79,47 @@ constexpr double kSentMbps = 3000;
 /// worker.
 constexpr double kSlicedLoad = 1.5;
 
-bool has_slices(const Show& show, const Site& venue, Id hub, Duration delay) {
+/// Whether `is_so` of any of the venue's cameras, and of how its frames usually cross to the hub.
+bool any_crossing(const Show& show, const Site& venue, Id hub, Duration delay, const auto& is_so) {
   const std::vector<Duration> ways = usual_ways(show, venue.id, hub);
   return std::ranges::any_of(venue.cameras, [&](Id camera) {
     const Flow& flow = show.flows.at(camera);
-    const Supply supply(show.rate, flow);
-    return supply.is_scanned() &&
-           calls_for_slices(plan_crossing(supply, ways, delay - flow.intake), show.rate, flow);
+    return is_so(flow, plan_crossing(Supply(show.rate, flow), ways, delay - flow.intake));
   });
+}
+
+bool has_slices(const Show& show, const Site& venue, Id hub, Duration delay) {
+  return any_crossing(show, venue, hub, delay, [&](const Flow& flow, const Crossing& crossing) {
+    return Supply(show.rate, flow).is_scanned() && calls_for_slices(crossing, show.rate, flow);
+  });
+}
+
+/// The routers and receivers of frames that must leave their gateways faster than usual.
+std::set<Id> hurried_nodes(const Show& show) {
+  const auto is_hurried = [&](const Flow& /*flow*/, const Crossing& crossing) {
+    return crossing.pacing < FrameTimeline::venue_pacing(show.rate);
+  };
+  std::set<Id> nodes;
+  for (const auto& entry : show.productions) {
+    const Production& production = entry.second;
+    std::map<Id, std::set<Id>> receivers_by_hub;
+    for (const Id id : production.outputs) {
+      const Output& output = show.outputs.at(id);
+      for (const Id replica : output.replicas) {
+        std::set<Id>& receivers = receivers_by_hub[show.nodes.at(replica).site];
+        for (const Delivery& delivery : output.deliveries) receivers.insert(delivery.receiver);
+      }
+    }
+    for (const auto& [hub, receivers] : receivers_by_hub) {
+      for (const Id venue : production.venues) {
+        if (!any_crossing(show, show.sites.at(venue), hub, production.delay, is_hurried)) continue;
+        nodes.insert(receivers.begin(), receivers.end());
+        nodes.insert(show.sites.at(hub).routers.begin(), show.sites.at(hub).routers.end());
+        break;
+      }
+    }
+  }
+  return nodes;
 }
 
 /// To each hub goes the venue's share of the programs and previews made there, and all that is carried.
@@ -131,7 +168,7 @@ void add_carried(const Show& show, std::map<Id, double>& mbps) {
   }
 }
 
-/// In the measure of `worker_mbps`.
+/// In the measure of `workers_for`.
 std::map<Id, double> loads_mbps(const Show& show, FastestCameras& fastest) {
   std::map<Id, double> mbps;
   for (const auto& [id, camera] : show.cameras) {
@@ -181,15 +218,18 @@ std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
   std::map<Id, double> mbps = loads_mbps(show, fastest);
   std::map<Id, int> fewest;
   for (const auto& [id, node] : show.nodes) {
-    double needed = mbps[id] / worker_mbps(node.role);
+    double needed = workers_for(node.role, mbps[id]);
     if (node.role == Role::kVenue && sizing == Sizing::kHalfFull)
       needed = std::max(needed, sent_mbps(show, show.sites.at(node.venue()), fastest) / kSentMbps);
     fewest[id] = static_cast<int>(std::clamp<double>(std::ceil(needed), 1, kMaxWorkers));
   }
   if (sizing == Sizing::kFewestPorts) return fewest;
   std::map<Id, int> workers;
-  for (const auto& [id, node] : show.nodes)
-    workers[id] = std::min(with_spares(node.role, with_neighbours(show, node, fewest)), kMaxWorkers);
+  const std::set<Id> hurried = hurried_nodes(show);
+  for (const auto& [id, node] : show.nodes) {
+    const int count = with_neighbours(show, node, fewest);
+    workers[id] = std::min(hurried.contains(id) ? with_spares(node.role, count) : count, kMaxWorkers);
+  }
   return workers;
 }
 
