@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -24,6 +25,7 @@ class StallWatch {
   void watch_core(const std::stop_token& stop);
 
   bool real_time_ = true;
+  std::atomic<ShowTime> alert_until_{};
   std::mutex mutex_;
   std::vector<Span> stalls_;
   std::vector<std::jthread> threads_;
