@@ -29,6 +29,21 @@ whole drill's cores in a profile, and that change was not timed by itself.
 | one copy | 3.24, 3.26, 3.17 | 12; 5, 7 and 5 | 0, 0, 0 |
 | **and decoded at once** | 3.23, 3.36 | 12 to 14; 8 and 7 | 0, 0 |
 
+## Replicas begin at opposite ends
+With these changes and the rest of the work on speed, nearly all of `uhd`'s repeats were frames that both replicas had begun, and that the deadline had cut short. Both lacked the same end.
+So the second replica now sends from the end. The whole drill for 7 s, in turn, with AVX2 alone. The host took 5 to 7 s of each run's cores.
+
+| | repeats with no excuse | frames made whole from two short copies |
+| --- | --- | --- |
+| both from the start | 64, 78 | 0, 0 |
+| **from opposite ends** | 11, 7 | 53, 27 |
+
+It costs nothing. It does not help check 4, which wants 99% of each replica's own copies: about 4% are still cut short.
+
+The first trial reversed the groups, of which a LAN's frame has one. It had 75, 46 and 95 repeats against 53, 42 and 104, which shows the spread.
+
+Receivers read in the same 10 ms in which replicas send, though they have 22. Making them wait 5 ms for their packets was tried: frames left the routers 2 to 5 ms later, and receivers took 4.7 cores for 4.3. Why was not traced.
+
 ## What stands in the way
 - Both replicas send every frame, since it is whole too late for a receipt, and all twelve outputs leave in the same 10 ms.
 - In a profile of the whole drill, switching threads took 6 of the nodes' 25 cores.

@@ -220,6 +220,28 @@ TEST(WithLittleSlack, AReceiverThatWasPausedAsksForNothingThatWaitsInItsSocket) 
   EXPECT_EQ(fabric.finish().repeats, 0);
 }
 
+TEST(WithNoSlack, ReplicasThatEachGetOnlyTwoThirdsOfAFrameOutMakeItWholeBetweenThem) {
+  Scene scene = laid_out("OneHub");
+  scene.delay_ms = 48;
+  scene.seconds = 1;
+  scene.mbps = 100;
+  Fabric fabric(scene);
+  fabric.run_to(0s);
+  std::map<std::pair<Id, FrameNumber>, std::size_t> bytes_sent;
+  int batches_lost = 0;
+  fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+    const PacketHeader header = Packet::parse(batch.bytes)->header;
+    if (header.kind != PacketKind::kOutput || header.flow != kOutput) return true;
+    std::size_t& sent = bytes_sent[{sender.id, header.frame()}];
+    const bool is_lost = std::exchange(sent, sent + batch.bytes.size()) > header.frame_bytes * 2 / 3;
+    batches_lost += is_lost ? 1 : 0;
+    return !is_lost;
+  });
+  // Neither replica's own copy is ever whole.
+  EXPECT_EQ(fabric.finish(drill::kOnTime).repeats, 0);
+  EXPECT_GT(batches_lost, 100);
+}
+
 TEST(WithNoSlack, BothReplicasSendEveryFrame) {
   Scene scene = laid_out("OneHub");
   scene.delay_ms = 48;
