@@ -78,6 +78,7 @@ class LagWatch {
     }
     if (!was_behind) {
       leasts_.fill({lag, now});
+      fell_behind_ = now;
       period_ends_ = now + kPeriod;
       return;
     }
@@ -90,7 +91,8 @@ class LagWatch {
   }
   /// Some of the work that a stop has put off comes only after it, so the lag may grow at first.
   void expect_catching_up(MonoTime now, Duration stop) {
-    if (!is_behind_) excused_until_ = std::max(excused_until_, now + std::min<Duration>(3 * stop, 1s));
+    if (!is_behind_ || updated_ - fell_behind_ < kPeriod)
+      excused_until_ = std::max(excused_until_, now + std::min<Duration>(3 * stop, 1s));
   }
 
   StandingQueue queue() const { return queue_; }
@@ -118,6 +120,7 @@ class LagWatch {
   }
 
   bool is_behind_ = false;
+  MonoTime fell_behind_;
   std::array<Wait, 3> leasts_;  ///< Of this period and the two before.
   MonoTime period_ends_;
   Duration age_{};

@@ -153,8 +153,9 @@ std::optional<JointTrouble::Passage> PathMonitor::PathTraffic::settle(MonoTime n
   const double share = lost < count ? loss_share(lost, count) : 0;
   recent_losses = {share, recent_losses[0], recent_losses[1]};
   recent_loss = news.is_unbroken ? share : std::ranges::min(recent_losses);
-  // An outage is not usual loss: the path or peer is soon left out.
-  if (now - last_full > kSettlingTime && 2 * lost < count)
+  // An outage is not usual loss, nor is its start: the path or peer is soon left out, and keeps its last
+  // measure.
+  if (now - last_full > kSettlingTime && 2 * lost < count && news.next_packets > 0)
     usual_loss.add(lost_on_line, on_line, kLossMemoryPackets);
 
   if (loss_share(lost, count) > kOutageLoss) return {{Duration::max(), true}};

@@ -159,5 +159,25 @@ TEST_P(Protected, TheAdvisedDelayIsCleanAndNotMuchTooLong) {
   }
 }
 
+// The cut takes a part of one interval's packets, and the path is then never measured again.
+TEST(TwoPaths, TheLossAsOneIsCutAddsNoParityToTheOther) {
+  std::vector<std::size_t> sent;
+  for (const double cut_at : {0.5, 0.53, 0.56, 0.59}) {
+    Fabric fabric(
+        {.seconds = 3,
+         .mbps = 50,
+         .network = "delay_ms = 30, paths = 2",
+         .events = fmt::format(R"({{ at_s = {}, do = "cut", site = "v1", paths = [1] }})", cut_at)});
+    fabric.run_to(2500ms);
+    std::size_t& packets = sent.emplace_back();
+    fabric.tap_media([&](const NodeConfig& sender, const Address& /*from*/, const Batch& batch) {
+      packets += sender.name == "v1" ? packets_in(batch) : 0;
+      return true;
+    });
+    fabric.run_to(3s);
+  }
+  EXPECT_LT(std::ranges::max(sent), std::ranges::min(sent) * 21 / 20) << testing::PrintToString(sent);
+}
+
 }  // namespace
 }  // namespace framelock::sim

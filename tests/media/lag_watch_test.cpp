@@ -59,6 +59,14 @@ TEST_F(WatchingLag, TwoStopsInARowAreNoOverloadWhileItGainsBetweenThem) {
   EXPECT_FALSE(run_for(170ms, 85ms, -500us));
 }
 
+TEST_F(WatchingLag, AStopIsExcusedThoughItWasALittleLateJustThen) {
+  run_for(5ms, 5ms);
+  now += 100ms;
+  watch.expect_catching_up(now, 100ms);
+  EXPECT_FALSE(run_for(250ms, 100ms, 100us));
+  EXPECT_TRUE(run_for(200ms, 125ms));
+}
+
 TEST_F(WatchingLag, StopsThatItNeverMakesUpForAreAnOverload) {
   bool was_overloaded = false;
   for (int stop = 1; stop <= 4; ++stop, now += 100ms)
