@@ -57,7 +57,9 @@ void SendRing::remove(Borrower& borrower) {
 bool SendRing::has_room() const { return used_ + whole_pages(kMaxBatchBytes) <= kChunkBytes; }
 
 MutableBytes SendRing::room() {
-  if (lent_bytes_ > 0) {
+  follows_a_loan_ = lent_bytes_ > 0;
+  streamed_bytes_ = 0;
+  if (follows_a_loan_) {
     used_ += whole_pages(std::exchange(lent_bytes_, 0));
     if (!has_room()) open_chunk();
   }
@@ -66,14 +68,25 @@ MutableBytes SendRing::room() {
   return {room_, kMaxBatchBytes};
 }
 
+void SendRing::note_written(std::size_t bytes) {
+  if (follows_a_loan_ && !is_warm_) stream_in(bytes / kStreamedLine * kStreamedLine);
+}
+
+/// Up to that byte of the porch. A line that is not yet full is streamed again next time.
+void SendRing::stream_in(std::size_t bytes) {
+  if (bytes <= streamed_bytes_) return;
+  streaming_copy(Bytes(porch_).first(bytes).subspan(streamed_bytes_),
+                 start_of(chunk_) + used_ + streamed_bytes_);
+  streamed_bytes_ = bytes / kStreamedLine * kStreamedLine;
+}
+
 SendRing::Loan SendRing::lend(Bytes batch) {
   invariant(batch.data() == room_, "only the batch in the room is lent");
   if (!has_room()) open_chunk();
   std::uint8_t* const place = start_of(chunk_) + used_;
   // A path with a limit may have taken only the first of its packets.
   if (batch.size() > lent_bytes_ && place != room_) {
-    const std::size_t done = lent_bytes_ / kPageBytes * kPageBytes;
-    streaming_copy(batch.subspan(done), place + done);
+    stream_in(batch.size());
     finish_streaming();
   }
   lent_bytes_ = std::max(lent_bytes_, batch.size());

@@ -47,6 +47,8 @@ class SendRing final : public BatchRoom {
   void remove(Borrower& borrower);
 
   MutableBytes room() override;
+  /// After a loan another is likely, so the batch is streamed in while the cipher goes on.
+  void note_written(std::size_t bytes) override;
   /// Whether these bytes are the batch in the room, or its start, and worth lending.
   bool may_lend(Bytes batch) const { return batch.data() == room_ && batch.size() >= kLeastLoanBytes; }
 
@@ -63,6 +65,7 @@ class SendRing final : public BatchRoom {
   std::uint8_t* start_of(std::size_t chunk) const { return memory_ + chunk * kChunkBytes; }
   bool has_room() const;
   void map();
+  void stream_in(std::size_t bytes);
   void open_chunk();
   void renew(std::size_t chunk);
 
@@ -81,6 +84,8 @@ class SendRing final : public BatchRoom {
   Buffer porch_;
   std::uint8_t* room_ = nullptr;
   std::size_t lent_bytes_ = 0;  ///< Of the batch in the room.
+  std::size_t streamed_bytes_ = 0;
+  bool follows_a_loan_ = false;
 };
 
 }  // namespace framelock

@@ -31,6 +31,7 @@ class SocketPort final : public Port, public BatchRoom {
   void send(const Batch& batch) override;
   void wake() override;
   MutableBytes room() override { return ring_.room(); }
+  void note_written(std::size_t bytes) override { ring_.note_written(bytes); }
 
   /// If the actor throws, `on_failure` is called on this port's thread, which then does nothing more.
   void start(Node& node, std::function<void(std::exception_ptr)> on_failure);

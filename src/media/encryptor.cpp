@@ -38,6 +38,7 @@ void Encryptor::add(std::uint32_t index, Bytes payload) {
   std::memcpy(packet, &header_, sizeof header_);
   cipher_->encrypt(counter_, {packet, sizeof header_}, payload, packet + sizeof header_);
   used_ += packet_bytes_;
+  if (room_ != nullptr) room_->note_written(used_);
 }
 
 }  // namespace framelock

@@ -89,6 +89,26 @@ TEST(SendRing, LendsTheStartOfABatchToOnePathAndAllOfItToAnother) {
   EXPECT_TRUE(is_all({loan.bytes, kBatchBytes}, 1));
 }
 
+TEST(SendRing, LendsWholeABatchThatWasStreamedInAsItWasWrittenAndSpoilsNoOther) {
+  SendRing ring;
+  Ledger ledger;
+  ring.add(ledger);
+  std::vector<std::pair<Bytes, std::uint8_t>> loans;
+  for (std::uint8_t value = 1; value < 200; ++value) {
+    const MutableBytes batch = ring.room().first(kBatchBytes);
+    for (std::size_t at = 0; at < kBatchBytes; at += kPacketBytes) {
+      std::ranges::fill(batch.subspan(at, kPacketBytes), value);
+      ring.note_written(at + kPacketBytes);
+    }
+    if (value % 5 == 0) continue;
+    const Bytes lent = batch.first(kBatchBytes - value % 2 * kPacketBytes);
+    const SendRing::Loan loan = ring.lend(lent);
+    ledger.held.insert(loan.chunk);
+    loans.emplace_back(Bytes(loan.bytes, lent.size()), value);
+  }
+  for (const auto& [bytes, value] : loans) EXPECT_TRUE(is_all(bytes, value)) << int{value};
+}
+
 TEST(SendRing, LendsOnlyTheBatchInItsRoomAndNoSmallOne) {
   SendRing ring;
   const Bytes batch = fill(ring, 1);
