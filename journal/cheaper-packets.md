@@ -37,6 +37,9 @@ The gateways' rows for calm `768-flows` are taken from the run with jitter, whos
 | The layer streams scattered packets to their slots, and reads two large parcels at a time, not eight | 0.79 cores became about 0.3. The reads fell from 933 samples to 650. |
 | A sweep knows a ring's newest frame | 0.09 cores became 0.04 in jitter. At full size it had been 0.3. |
 | The marks against second deliveries are fetched ahead | The wait for them fell from 48% of their function to 16%, but the function gained 0.05 cores at most. |
+| After a loan, the next batch is streamed into the ring as each packet is sealed | Gateways had 11,111 samples for 11,396, and in a second trial 11,109 for 11,361. The stores drain while the cipher works. |
+| A thread reads its clock once for all that one call has received | In jitter, the clock fell from 430 samples to 260, of 17,000. |
+| The layer hands over a scattered packet where it lies | It has been copied out of the kernel already. The third copy had 355 samples. |
 | The allocator keeps freed memory for a second | `madvise` had taken 0.04 to 0.2 cores, mostly to wait for other cores. Now it takes under 0.01. |
 | The layer has a gateway's ring touched at the start | Its first use had taken 3 cores as frames began to flow, about 5 ms for each huge page. Room for 30 ms beyond the path's delay still left 2 cores of faults whenever routers lagged, so it is 100. That is up to 370 MB for each gateway. |
 | The layer opens a line as its first large batch leaves, and not when that arrives | Until then packets wait in the reader's heap. With this and the ring, `768-flows` at 200 began with 1.5 cores of faults for 0.2 s, and not 6.4. |
@@ -54,7 +57,8 @@ A failure costs what the worst turn did before. The price is that a show's only 
 | trial | result |
 | --- | --- |
 | Seal straight into the cold ring, fetching two packets ahead | Alone, 284 ns a packet for 388. In a drill, gateways had 11,491 samples for 11,396, and 11,544 with the non-temporal hint. The wait only moved into the cipher. |
-| Stream each packet into the ring as soon as it is sealed | 11,111 for 11,396. It needs to know beforehand that the batch will be lent, and was left out. |
+| Lay each tick's scattered packets side by side, eight to a tray | Taking them fell from 730 samples to 410, and adding them rose from 470 to 550. That is 1.5% of the routers, and too little for its code. |
+| Fetch only a scattered packet's header ahead | 680 samples for 730, so the wait is for the first line, or its page's address. The cipher then waited instead. |
 | Read one large batch at a time, not two | No change. |
 | Fetch all of a frame's slot as it is found | No change. |
 | Fetch scattered packets with the non-temporal hint, or five ahead | 1,798 and 1,246 samples, against 1,096. |

@@ -16,7 +16,8 @@ class SocketLayer {
 
   /// As sendmsg.
   virtual ssize_t send(int fd, const msghdr& message) = 0;
-  /// As recvmmsg, but 0 if nothing is waiting.
+  /// As recvmmsg, but 0 if nothing is waiting. Each message has one piece. That may be pointed at a packet
+  /// which the layer has read already, and which stays there until the thread's next call.
   virtual int receive(int fd, std::span<mmsghdr> messages) = 0;
   /// Readable in the socket's place, whenever it may have something.
   virtual int ready_fd() const = 0;

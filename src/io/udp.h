@@ -67,12 +67,15 @@ class UdpSocket {
   /// Hands over some of what is waiting, each batch with the time that it has waited in the kernel.
   /// Returns the number of batches, which is at least ReceiveSpace::kBatches if there may be more.
   std::size_t receive(ReceiveSpace& space, const std::function<void(const Batch&, Duration age)>& take) const;
+  using TakeDated = std::function<void(const Batch&, MonoTime arrived)>;
+  /// The same, with each batch's arrival by a clock that is read only once for several.
+  std::size_t receive(ReceiveSpace& space, const std::function<MonoTime()>& now, const TakeDated& take) const;
 
  private:
   std::string interface_name() const;
   bool send_whole(const Batch& batch, const std::optional<Address>& from, const Sendmsg& instead = {}) const;
-  std::size_t receive_some(ReceiveSpace& space, std::size_t most,
-                           const std::function<void(const Batch&, Duration age)>& take) const;
+  std::size_t receive_some(ReceiveSpace& space, std::size_t most, const std::function<MonoTime()>& now,
+                           const TakeDated& take) const;
 
   Descriptor fd_;
   std::shared_ptr<SocketLayer> layer_;
