@@ -1,6 +1,7 @@
 // Linux moves a real-time thread whenever it finds its core taken, however briefly, and the thread starts
 // again on cold caches. So a busy worker keeps to one core, for as long as it seldom waits there. Nodes that
-// share a machine spread out by that rule, with no word between them (journal/workers-stay-on-their-cores.md).
+// share a machine spread out by that rule, with no word between them
+// (journal/workers-stay-on-their-cores.md).
 #pragma once
 
 #include <optional>
