@@ -47,6 +47,14 @@ The gateways' rows for calm `768-flows` are taken from the run with jitter, whos
 Together, in `every-camera` they are hardly to be told from the noise: 11.29 and 11.93 cores, against 11.89 and 11.93. One of those runs lost a frame at the receiver.
 In the jitter of `768-flows`, nodes and layer took 13.4 cores against 19.0, but the host took about 3 cores of the dearer run and 1 of the other. By items, the gain is about 3.
 
+On a quiet EPYC that really has no AVX-512, at full size, one run each. These have the FFT and all of the table but the three rows for streaming, the clock and the hand-over, and the opening of lines.
+
+| gateways; routers | before | after |
+| --- | --- | --- |
+| `every-camera` at 300 | about 14.4; 11 | 12.9; 11.1, and it passed for 10 s |
+| `kestrel`, for 5 s | 2.9; 4.65 | 2.55; 4.50 |
+| `768-flows` at 200 | 9.3; 13.9, and it collapsed from the start | 7.4; 12.3, clean until its jitter, and then it shed |
+
 **The odd copy.** Four paths and three routers leave one router with two copies, and they took turns. One frame in six then had its only copy at the merging router on the path with jitter.
 That router fetched it from both neighbours, which each opened it and sealed it again. Now a carried camera's subscription names its merger, as one on air names its first replica.
 A failure costs what the worst turn did before. The price is that a show's only first replica takes half of the copies, and not a third.
