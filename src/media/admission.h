@@ -92,7 +92,7 @@ class Admission {
   void on_calm(MonoTime now, const Scene& scene);
   void take_back_air(MonoTime now, const Scene& scene);
   void take_back_idle(MonoTime now, double busy);
-  double next_budget(MonoTime now, double busy);
+  double next_budget(MonoTime now, double busy) const;
   void raise(MonoTime now, std::optional<Rank> limit);
 
   /// Whether it has waited so long for room that it tries one more idle flow, even if that does not seem to
@@ -134,8 +134,8 @@ class Admission {
   bool is_full_ = false;  ///< The last measure showed no room for another flow on air.
 
   // For idle flows.
-  Duration patience_{};  ///< The calm before it tries more than it was seen to carry.
-  double growth_ = 0;    ///< Of the next such try.
+  Duration patience_{};     ///< The calm before it tries more than it was seen to carry.
+  double before_step_ = 0;  ///< The load that it carried calmly before its last step.
   MonoTime last_raised_ = kLongAgo;
 
   // For flows on air.
