@@ -34,6 +34,10 @@ The host was quieter in both later runs, so the ratio of 0.72 may flatter. Part 
 The whole drill, before the changes, had 390 repeats on a host that stalled 500 times in 14 s. Routers and a gateway shed cameras on air, and the runs of repeats
 that the judge named were on those cameras or amid stalls. Simulated with all nodes on 15 cores, the new build passes 9 s. On 12 it sheds, and has 660 repeats.
 
+With all of these changes, the new shedder and cheaper parity, and AVX2 alone, the whole drill passed two runs of two, on 13.5 cores each.
+
+Kestrel's receivers were profiled, and not changed. Of their 1.6 cores, the cipher has 0.4, the kernel 0.5 and the drill's comparing 0.2. No function of ours has over 0.04.
+
 ## What it costs
 When the first replica stops at such a delay, the next two frames leave 20 ms before they are due, and not as soon as they are whole.
 

@@ -11,7 +11,7 @@ Monitor::Monitor(const Show& show, const std::filesystem::path& records) : show_
   for (const auto& [id, output] : show.outputs) {
     for (const Delivery& delivery : output.deliveries) {
       for (const Id from : {Id{}, output.replicas[0], output.replicas[1]})
-        lit_[{id, delivery.receiver, from}] = false;
+        progress_[{id, delivery.receiver, from}] = {};
     }
   }
 }
@@ -23,16 +23,21 @@ void Monitor::update() {
     if (const OutputFlow* flow = lookup(show_.output_flows, key.output);
         flow != nullptr && flow->essence != Essence::kPicture)
       continue;
-    if (stream.rows.empty()) continue;  // It may have noted only a withheld receipt.
-    lit_[key] = stream.rows.back().picture;
-    if (!key.handed_on()) continue;
-    for (const Row& row : stream.rows) ++(row.picture ? counts.pictures : counts.repeats);
+    for (const Row& row : stream.rows) {
+      Progress& progress = progress_[key];
+      const FrameNumber lit_from = std::min(progress.lit_from.value_or(row.frame), row.frame);
+      progress = {row.frame, row.picture ? std::optional(lit_from) : std::nullopt};
+      if (key.handed_on()) ++(row.picture ? counts.pictures : counts.repeats);
+    }
   }
 }
 
 std::optional<std::string> Monitor::darkness() const {
-  for (const auto& [key, lit] : lit_) {
-    if (lit) continue;
+  for (const auto& [key, progress] : progress_) {
+    // A copy comes some frames ahead of its playout, and the frames between are from before its replica
+    // began.
+    const Progress* played = lookup(progress_, StreamKey{key.output, key.receiver});
+    if (progress.lit_from && played != nullptr && *progress.lit_from <= played->last) continue;
     return fmt::format("{} has no picture of {}{}", show_.name_of(key.receiver), show_.name_of(key.output),
                        key.handed_on() ? "" : " from " + show_.name_of(key.from));
   }

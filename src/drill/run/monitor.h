@@ -22,9 +22,14 @@ class Monitor {
   Counts counts;
 
  private:
+  struct Progress {
+    FrameNumber last = 0;
+    std::optional<FrameNumber> lit_from;  ///< The first of its present run of pictures.
+  };
+
   const Show& show_;
   std::vector<RecordReader> readers_;
-  std::map<StreamKey, bool> lit_;
+  std::map<StreamKey, Progress> progress_;
 };
 
 }  // namespace framelock::drill
