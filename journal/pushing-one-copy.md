@@ -40,6 +40,8 @@ So the second replica now sends from the end. The whole drill for 7 s, in turn, 
 
 It costs nothing. It does not help check 4, which wants 99% of each replica's own copies: about 4% are still cut short.
 
+Whole, for 30 s, it then had 43 repeats on 20.0 cores, in one run. It still fails checks 4 and 6. Of those repeats, 36 came in the five seconds with the quickest path cut, when frames are whole 4 ms later.
+
 The first trial reversed the groups, of which a LAN's frame has one. It had 75, 46 and 95 repeats against 53, 42 and 104, which shows the spread.
 
 Receivers read in the same 10 ms in which replicas send, though they have 22. Making them wait 5 ms for their packets was tried: frames left the routers 2 to 5 ms later, and receivers took 4.7 cores for 4.3. Why was not traced.
