@@ -91,10 +91,6 @@ struct WorkerPool : WorkerCommons {
     }
   }
 
-  Worker& for_frame(const Show& show, Id flow, FrameNumber frame) const {
-    return *workers[worker_for_frame(placed_as(show, flow), frame, static_cast<int>(workers.size()))];
-  }
-
   void wake() const {
     for (const auto& worker : workers) worker->wake();
   }

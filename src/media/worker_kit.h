@@ -40,9 +40,6 @@ struct WorkerKit {
         arrived(commons.arrived),
         observer(host.make_observer(*this)) {}
 
-  /// Whether this frame of what is placed as `flow` is this worker's.
-  bool takes(Id flow, FrameNumber frame) const { return worker_for_frame(flow, frame, workers) == index; }
-
   /// Sends the encryptor's batch. On a path with a limit, the shaper must have been asked first.
   void send(const Lane& lane) { send(lane.peer, encryptor.batch(lane.path, lane.address)); }
   /// Sends packets that bear the same time as the encryptor's.
