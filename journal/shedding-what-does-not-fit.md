@@ -34,7 +34,7 @@ Simulated: 24 carried cameras of 20 Mbit/s and three outputs, one seed, for 6 s.
 | a gateway overloaded for 1 s | still 5 shed 4 s later | all back in 1.6 s |
 | routers overloaded for 1 s | still 6 shed 4 s later | all back within 2 s |
 
-All but the last row are from before the steps back were shortened. Live, one run each, on a host that took 1 to 6% of the cores:
+All but the last row are from before the steps back were shortened, and the gateway's from earlier builds. Live, one run each, on a host that took 1 to 6% of the cores:
 
 | `every-camera` | before | now |
 | --- | --- | --- |
@@ -65,7 +65,9 @@ Carried cameras set in at 4 Gbit/s in a second, as in [workers-stay-on-their-cor
 - **Always pushing.** With nothing idle to shed, routers lost 178 frames of 600, against 37. A router that has nothing left to shed still acts as on a crowded LAN, and loses 45.
 - **Excusing the burst after a gateway's pause, whatever it cost.** Routers three quarters full then had 265 repeats, against 40 while most cameras stayed shed. Lost pictures now end the excuse.
 - **Going straight back to all that busy time allows,** and steps that double. Busy time says nothing of shared cores. At 440 Mbit/s the show went from 62% of its load to all of it, and had 374 repeats in 4 s.
-- **The mean of the workers, just after a step.** On shared cores a few workers were 115 to 380 ms behind before the mean showed it.
+- **Taking one worker's queue for proof, just after a step.** On shared cores a few workers were 115 to 380 ms behind before the mean showed it. But live the rule gained nothing that one run could show (456 repeats against 485),
+  and simulated routers with stalls then shed a third or more on 7 seeds of 16, against 1. The run at 400 Mbit/s above had it. It was taken out.
+- **Letting all idle flows back when a machine is three times as quick.** A deep cut alone makes it look so. That is reasoned, and the rule now serves only flows on air.
 - **Cutting outputs again after 0.2 s.** Losses are counted when frames are due, so a cut had not yet shown. `Routers.OutputsThatAreNotShedLoseNoFrame` failed on 10 seeds of 16 before this work, on 4 with the new judge, and on 2 with a longer wait.
 
 ## What still stands in the way
