@@ -13,12 +13,15 @@
 namespace framelock {
 namespace {
 
-// journal/planning.md says which measurement each of these comes from.
-constexpr double kIdleCores = 0.4;
-constexpr double kRouterCoresPerGbps = 0.1;
-constexpr double kEdgeCoresPerGbps = 0.2;
-/// A processor without AVX-512 takes twice the cores.
-constexpr double kSlowerProcessor = 2;
+// journal/planning.md says which measurement each of these comes from. Cores are those without AVX-512.
+constexpr double kIdleCores = 0.05;
+constexpr double kRouterCoresPerGbps = 0.06;
+constexpr double kSendingCoresPerGbps = 0.1;
+constexpr double kReceivingCoresPerGbps = 0.07;
+constexpr double kRtpCoresPerGbps = 0.2;
+/// A period's frames come together, and are to be through in half of it.
+constexpr double kBurst = 2;
+constexpr int kLeastCores = 2;
 /// Of a frame that a replica airs, it fetches this much from three holders, or from more.
 constexpr double kFetchedFromThree = 0.7;
 constexpr double kFetchedFromMore = 1.7;
@@ -127,11 +130,14 @@ class WorkCount {
   std::map<Id, Work> work_;
 };
 
-/// Each worker has a core to itself, and one more is left for everything else.
 int cores_for(const NodeConfig& node, const Work& work) {
-  const double cores_per_gbps = node.role == Role::kRouter ? kRouterCoresPerGbps : kEdgeCoresPerGbps;
-  const double busy_cores = kIdleCores + cores_per_gbps * (work.lan.in_mbps + work.lan.out_mbps) / 1000;
-  return 1 + std::max(node.workers, static_cast<int>(std::ceil(kSlowerProcessor * busy_cores)));
+  const double in_gbps = work.lan.in_mbps / 1000;
+  const double out_gbps = work.lan.out_mbps / 1000;
+  const double busy_cores = node.role == Role::kRouter ? kRouterCoresPerGbps * (in_gbps + out_gbps)
+                            : node.role == Role::kVenue
+                                ? kRtpCoresPerGbps * in_gbps + kSendingCoresPerGbps * out_gbps
+                                : kReceivingCoresPerGbps * in_gbps + kRtpCoresPerGbps * out_gbps;
+  return std::max(kLeastCores, static_cast<int>(kBurst * (kIdleCores + busy_cores)));
 }
 
 int memory_gb_for(const NodeConfig& node, const Work& work, Duration held) {

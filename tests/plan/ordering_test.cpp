@@ -1,5 +1,4 @@
 // What `check` tells an engineer to order.
-#include <gtest/gtest-spi.h>
 
 #include "plan/findings.h"
 #include "plan/machines.h"
@@ -191,13 +190,13 @@ TEST(Machines, GrowWithTheirWork) {
   EXPECT_EQ(machine(60, "london/desk").usual_cores, 2);
 }
 
-/// Such a router was measured at a quarter of a core (journal/world-saturday.md). One more is for control.
-TEST(Machines, KnownBugARouterOfTwelveCarriedCamerasIsAdvisedTwoCores) {
+/// Such a router was measured at a quarter of a core (journal/world-saturday.md).
+TEST(Machines, ARouterOfTwelveCarriedCamerasIsAdvisedTwoCores) {
   const ShowPtr show = parse_show(replaced(replaced(small_show(), venue_text(1, 4), venue_text(1, 8)),
                                            "outputs = 3", "outputs = 3\ncarry = \"all\""));
   ASSERT_EQ(show->cameras.size(), 12);
   const int cores = estimate_machines(*show, traffic_range(*show)).at(id_of("london/r1")).usual_cores;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cores, 2), "cores");
+  EXPECT_EQ(cores, 2);
 }
 
 TEST(SpareRouter, IsSizedForTheWorkOfOneThatItCouldReplace) {

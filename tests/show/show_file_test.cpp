@@ -97,17 +97,31 @@ TEST(ShowFile, WorkersFollowEachNodesLoad) {
   const std::string text =
       replaced(replaced(small_show(), "cameras = 4", "cameras = 24"), "outputs = 3", "outputs = 12");
   const ShowPtr show = parse_show(text);
-  EXPECT_EQ(node(parse_show(text + "[network]\nprotection = \"duplicate\"\n"), "london/r1").workers, 5);
+  EXPECT_EQ(node(parse_show(text + "[network]\nprotection = \"duplicate\"\n"), "london/r1").workers, 3);
   EXPECT_EQ(node(show, "v1").workers, 2);
   EXPECT_EQ(node(show, "v2").workers, 1);
-  EXPECT_EQ(node(show, "london/r1").workers, 3);
-  EXPECT_EQ(node(show, "london/receiver").workers, 4);
+  EXPECT_EQ(node(show, "london/r1").workers, 2);
+  EXPECT_EQ(node(show, "london/receiver").workers, 2);
   EXPECT_EQ(node(show, "london/desk").workers, 1);
+}
+
+/// Twelve outputs, whose frames must leave their gateways in a hurry.
+std::string hurried_show() {
+  return replaced(small_show(), "outputs = 3", "outputs = 12\ndelay_ms = 70") + "[network]\ndelay_ms = 50\n";
+}
+
+TEST(ShowFile, OnlyFramesInAHurryBringSpareWorkers) {
+  const ShowPtr hurried = parse_show(hurried_show());
+  EXPECT_EQ(node(hurried, "london/r1").workers, 3);
+  EXPECT_EQ(node(hurried, "london/receiver").workers, 4);
+  const ShowPtr patient = parse_show(replaced(hurried_show(), "delay_ms = 70", "delay_ms = 200"));
+  EXPECT_EQ(node(patient, "london/r1").workers, 2);
+  EXPECT_EQ(node(patient, "london/receiver").workers, 2);
 }
 
 TEST(ShowFile, NoRouterOfABusyHubIsLeftWithOneWorker) {
   // With seven outputs, two routers make five each, which is too much for one worker. The third makes four.
-  for (const auto& [outputs, workers] : {std::pair{"outputs = 6", 1}, {"outputs = 7", 3}}) {
+  for (const auto& [outputs, workers] : {std::pair{"outputs = 6", 1}, {"outputs = 7", 2}}) {
     const ShowPtr show = parse_show(replaced(small_show(), "outputs = 3", outputs));
     for (const char* router : {"london/r1", "london/r2", "london/r3"})
       EXPECT_EQ(node(show, router).workers, workers) << router << ", " << outputs;
@@ -132,8 +146,7 @@ TEST(ShowFile, AVenueHasMoreWorkersForWhatLeavesInSlices) {
 
 TEST(ShowFile, PortsThatLieCloseTogetherMeanFewerWorkersAndNoRefusal) {
   const auto with_desk_at = [](const std::string& port) {
-    return parse_show(replaced(replaced(small_show(), "outputs = 3", "outputs = 12"), "10.2.1.101:7000",
-                               "10.2.1.100:" + port));
+    return parse_show(replaced(hurried_show(), "10.2.1.101:7000", "10.2.1.100:" + port));
   };
   EXPECT_EQ(node(with_desk_at("7025"), "london/receiver").workers, 4);
   EXPECT_EQ(node(with_desk_at("7015"), "london/receiver").workers, 2);

@@ -88,13 +88,13 @@ RC_GTEST_PROP(WorkerForFrame, NoTwoFlowsKeepMeeting, (std::uint32_t flow)) {
 }
 
 TEST(WorkerPlacement, OutputsWhoseIdsAllFallAlikeAreSpreadByTheirLayers) {
-  std::string text = replaced(small_show(), "outputs = 3\n", "");
+  std::string text = replaced(small_show(), "outputs = 3\n", "delay_ms = 70\n");
   for (int number = 0, found = 0; found < 16; ++number) {
     const std::string name = fmt::format("o{}", number);
     if (static_cast<std::uint32_t>(id_of("world/" + name)) % 60 != 0) continue;
     text += fmt::format("[[production.output]]\nname = \"{}\"\nlayers = {}\n", name, found++ == 0 ? 3 : 1);
   }
-  const ShowPtr show = parse_show(text);
+  const ShowPtr show = parse_show(text + "[network]\ndelay_ms = 50\n");
   std::map<int, std::size_t> layers;
   for (const auto& [output, worker] : place_outputs(*show, show->nodes.at(id_of("london/receiver"))))
     layers[worker] += show->outputs.at(output).initial.size();

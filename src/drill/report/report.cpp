@@ -135,6 +135,8 @@ std::string describe_costs(const Report& report) {
         "The link emulator ran {:.0f} ms late at p99: this machine may be too small for the drill.\n",
         late_ms);
   }
+  if (report.contains("sched_rt_runtime_us"))
+    text += fmt::format("kernel.sched_rt_runtime_us was {}.\n", report["sched_rt_runtime_us"].dump());
   if (!report.value("real_time", true))
     text +=
         "Without the right to real-time priority, stalls could not be watched for, and none was excused.\n";

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <fstream>
 #include <random>
 
 #include "access/token_file.h"
@@ -248,6 +249,8 @@ class Run {
       torn_lines += reader.torn_lines();
     }
     more_["torn_lines"] = torn_lines;
+    if (long limit = 0; std::ifstream("/proc/sys/kernel/sched_rt_runtime_us") >> limit)
+      more_["sched_rt_runtime_us"] = limit;
     outcome_.verdict = judge(*show_, terms_, record_);
     for (const auto& role : more_["cores"].items())
       costs_.cores += role.key() == "emulator" ? 0 : role.value().get<double>();
