@@ -26,9 +26,7 @@ std::optional<int> disk_core() {
 /// holds only 1,024. Linux allows 8,192.
 using CoreSet = std::array<cpu_set_t, 64>;
 
-std::vector<int> cores_of(pid_t thread) {
-  CoreSet allowed{};
-  checked(sched_getaffinity(thread, sizeof allowed, allowed.data()), "finding this machine's cores");
+std::vector<int> listed(const CoreSet& allowed) {
   std::vector<int> cores;
   const auto count = static_cast<std::size_t>(CPU_COUNT_S(sizeof allowed, allowed.data()));
   for (int core = 0; cores.size() < count; ++core) {
@@ -39,9 +37,19 @@ std::vector<int> cores_of(pid_t thread) {
 
 }  // namespace
 
-std::vector<int> usable_cores() { return cores_of(getpid()); }
+std::vector<int> usable_cores() {
+  CoreSet allowed{};
+  checked(sched_getaffinity(getpid(), sizeof allowed, allowed.data()), "finding this machine's cores");
+  return listed(allowed);
+}
 
-std::vector<int> own_cores() { return cores_of(gettid()); }
+std::vector<int> own_cores() { return cores_of(pthread_self()); }
+
+std::vector<int> cores_of(pthread_t thread) {
+  CoreSet allowed{};
+  pthread_getaffinity_np(thread, sizeof allowed, allowed.data());
+  return listed(allowed);
+}
 
 void keep_to_cores(const std::vector<int>& cores, pthread_t thread) {
   CoreSet set{};
