@@ -14,6 +14,7 @@
 #include "schedule/sound_levels.h"
 #include "setup/founding.h"
 #include "setup/last_version.h"
+#include "show/change.h"
 #include "show/reload.h"
 #include "show/secrets.h"
 #include "show/setting.h"
@@ -235,7 +236,7 @@ Pins pins_in_force(const CheckOptions& options, std::vector<std::string>& warnin
       check_reload(*read_show(*last, {options.file}), *read_show(next, {options.file}), nullptr,
                    real_platform().wall());
   } catch (const InputError&) {
-    kept.pins.workers.clear();  // It needs --restart, which counts them afresh.
+    kept.pins.workers = workers_kept_by_restart(last->file, options.file);  // It needs --restart.
   }
   return kept.pins;
 }

@@ -13,7 +13,8 @@
 namespace framelock {
 
 /// A thread that keeps to one core cannot leave it while another real-time thread holds it. So a second one,
-/// which sleeps unless a turn is overdue, moves it off. It guards the thread that made it, for that one's use.
+/// which sleeps unless a turn is overdue, moves it off. It guards the thread that made it, for that one's
+/// use.
 class HomeGuard {
  public:
   /// Once a turn is overdue, it looks this often.

@@ -68,6 +68,22 @@ void check_delay_changes(const Show& from, const Show& to, ShowTime now) {
 
 }  // namespace
 
+std::map<Id, int> workers_kept_by_restart(const ShowFile& in_force, const std::filesystem::path& file,
+                                          const NameService& names) try {
+  ShowFile afresh{.text = in_force.text, .hosts = in_force.hosts, .pins = in_force.pins};
+  afresh.pins.workers.clear();
+  const ShowPtr old = read_show({.file = afresh}, {file});
+  std::map<Id, int> kept;
+  for (const auto& [id, count] : pack_show_without_stills(file, &afresh, names).pins.workers) {
+    const NodeConfig* was = lookup(old->nodes, id);
+    const int* has = lookup(in_force.pins.workers, id);
+    if (was != nullptr && has != nullptr && was->workers == count && *has >= count) kept[id] = *has;
+  }
+  return kept;
+} catch (const InputError&) {
+  return {};
+}
+
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
                       const ChangeOptions& options, const NameService& names) {
   if (key.id != in_force.show) {
@@ -76,7 +92,7 @@ Change prepare_change(const Version& in_force, const std::filesystem::path& file
   }
   ShowFile before = in_force.file;
   before.show_key = key.key.public_key();
-  if (options.is_off_air) before.pins.workers.clear();
+  if (options.is_off_air) before.pins.workers = workers_kept_by_restart(in_force.file, file, names);
   before.pins.catalogue = options.catalogue.value_or(before.pins.catalogue);
   // Earlier releases did not pin which are 5.1.
   if (!why_unreadable(in_force, file))

@@ -34,6 +34,11 @@ struct Change {
   ShowPtr running;
 };
 
+/// A change that restarts nodes counts their workers afresh. These keep theirs: the change does not alter
+/// their count, and they have no fewer. Empty if either file cannot be read.
+std::map<Id, int> workers_kept_by_restart(const ShowFile& in_force, const std::filesystem::path& file,
+                                          const NameService& names = ask_briefly);
+
 /// Throws an InputError if the file has a mistake, or may not follow `in_force`.
 Change prepare_change(const Version& in_force, const std::filesystem::path& file, const ShowKey& key,
                       const ChangeOptions& options, const NameService& names = ask_briefly);
