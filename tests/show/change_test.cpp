@@ -25,7 +25,7 @@ TEST(Change, ARestartLeavesTheWorkersOfNodesThatItDoesNotConcern) {
   const Scratch scratch;
   const ShowKey key = draw_show_key(scratch / "secrets");
   const std::string text = replaced(small_show(), "outputs = 3", "outputs = 12");
-  Version in_force{key.id, 1, pack_show(scratch.write("show.toml", text))};
+  Version in_force{key.id, 1, pack_show(scratch.write("show.toml", text), nullptr)};
   // An earlier release gave one node more than this one would, and another has outgrown its number.
   in_force.file.pins.workers[id_of("london/receiver")] = 4;
   in_force.file.pins.workers[id_of("london/r1")] = 1;
