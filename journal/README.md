@@ -34,6 +34,14 @@ The last column names what a later entry has replaced.
 | [overload-by-slack](overload-by-slack.md) | Carried cameras that start in turn, a lag that frames can spare, and control threads above workers. | |
 | [large-frames](large-frames.md) | Slices in any hurry, and pushes from every path, above 600 Mbit/s. | |
 | [where-the-time-goes](where-the-time-goes.md) | `every-camera` beside its limit, by phase and by thread, and every full-size run. | |
+| [the-whole-load](the-whole-load.md) | The same table before and after the work on 300 Mbit/s, what each change gave, and what is still in the way. | |
+| [home-cores](home-cores.md) | Six ways to schedule workers, and why a busy one keeps to a core until it waits there. | |
+| [dealing-frames-evenly](dealing-frames-evenly.md) | A gateway shares out the cameras that it sends, round by round. | |
+| [parity-by-fft](parity-by-fft.md) | The same Reed-Solomon parity with a quarter of the products. | |
+| [cheaper-packets](cheaper-packets.md) | Fourteen small savings at gateways, routers and the link layer, nine that failed, and how to see one percent on a noisy machine. | |
+| [shedding-what-does-not-fit](shedding-what-does-not-fit.md) | Judging by the standing queue, and what a cut and a step back cost. | |
+| [a-standby-with-little-slack](a-standby-with-little-slack.md) | Why `busy-hosts` sent every frame twice, patient twins, and the bytes of `ten-times`. | |
+| [pushing-one-copy](pushing-one-copy.md) | A holder sees for itself that the quickest path has stopped. | |
 | [overload](overload.md) | One budget for all that is sent to a receiver, and what a router that is behind gives up. | When the standby is called on, by [sick-replica](sick-replica.md). |
 | [sick-replica](sick-replica.md) | A budget that stopped the only sound copy, and queues too short for a burst. | |
 | [peers](peers.md) | Giving SRT and RIST the same work, fairly. | |
@@ -218,6 +226,16 @@ The last column names what a later entry has replaced.
 
 | bugs | |
 | --- | --- |
+| [a-worker-starves-at-home](bug-a-worker-starves-at-home.md) | A worker could not leave a core that another thread held. |
+| [a-restart-recounts-every-node](bug-a-restart-recounts-every-node.md) | One node's restart recounted the workers of all. |
+| [a-deep-overload-freezes-the-first-output](bug-a-deep-overload-freezes-the-first-output.md) | A deep overload froze the first output for longer (partly mended). |
+| [full-routers-pass-for-full-paths](bug-full-routers-pass-for-full-paths.md) | Unread packets were reported as lost. |
+| [holders-have-no-say](bug-holders-have-no-say.md) | Routers that only held shares shed nothing. |
+| [outage-passes-for-usual-loss](bug-outage-passes-for-usual-loss.md) | The start of an outage added parity for as long as it lasted. |
+| [a-cut-limit-gives-way-at-once](bug-a-cut-limit-gives-way-at-once.md) | A limit that had just been cut gave way while its load was being thinned. |
+| [a-drill-begins-too-soon](bug-a-drill-begins-too-soon.md) | A drill judged a frame from before a replica's first. |
+| [lagging-worker-seals-a-wanted-frame](bug-lagging-worker-seals-a-wanted-frame.md) | A worker that was behind kept sealed a frame that it was repairing. |
+| [refused-loans-hold-the-ring](bug-refused-loans-hold-the-ring.md) | Sends that the kernel refused made a gateway's ring grow. |
 | [a-large-still-outlasts-every-wait](bug-a-large-still-outlasts-every-wait.md) | A large still outlasted every wait, or could not be applied at all. |
 | [a-restart-under-many-rundowns-stops-the-show](bug-a-restart-under-many-rundowns-stops-the-show.md) | One router's restart under many rundowns took every output off the air. |
 | [an-undated-retry-cuts-twice-in-a-flood](bug-an-undated-retry-cuts-twice-in-a-flood.md) | An undated retry cut a second time on a busy production. |
