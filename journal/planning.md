@@ -25,6 +25,10 @@ estimates have not been compared with a show on separate machines at full rate.
 | 0.4 cores for any node | a desk with 60 consoles |
 | twice all that | a processor without AVX-512 |
 
+That, with a core for each worker, advised 5 to 12 times what was used. The constants are now from `every-camera` in [the-whole-load](the-whole-load.md), without AVX-512:
+0.1 cores for each Gbit/s that a gateway sends, 0.06 for a router and 0.07 for a receiver. RTP keeps its 0.2, which was not measured again. The advice is twice the sum, rounded down, and at least two.
+It is then 1.4 to 2 times what `every-camera` takes. Whole copies are sealed once, so gateways that send them are still advised up to four times their use. Loopback has perfect GRO, so a real card may need more.
+
 ## Like cameras
 Two forms were considered, and only the second built. Defaults on the `[[venue]]` would still leave a line for each camera's addresses,
 and would need a twin of every key. A counter inside text, as in `"239.1.0.{1}:5004"`, is filled in where settings are read. So it works

@@ -171,11 +171,13 @@ TEST(Routers, KnownBugADeepOverloadSettlesWithTheFirstOutputClean) {
   Scene scene = slowed("a", 150);
   scene.seconds = 12;
   scene.mbps = 10;
-  scene.events = R"({ at_s = 0.5, for_s = 12, do = "slow_threads", node = ["a/r1", "a/r2"], extra_us = 220 })";
+  scene.seed = 2;
+  scene.events =
+      R"({ at_s = 0.5, for_s = 12, do = "slow_threads", node = ["a/r1", "a/r2"], extra_us = 220 })";
   Fabric fabric(scene);
   fabric.run_to(5s);
   auto repeats = repeats_in(fabric, 6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeats["one/out1"], 0), "repeats");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(repeats["one/out1"], 30), "repeats");
 }
 
 /// Of hub a's routers only the first makes outputs. Carried cameras are spread over all three.
