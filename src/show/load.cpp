@@ -189,7 +189,11 @@ std::map<Id, int> workers_needed(const Show& show, Sizing sizing) {
   if (sizing == Sizing::kFewestPorts) return fewest;
   std::map<Id, int> workers;
   for (const auto& [id, node] : show.nodes)
+  {
     workers[id] = std::min(with_spares(node.role, with_neighbours(show, node, fewest)), kMaxWorkers);
+    const char* f = getenv(node.role == Role::kVenue ? "FL_VW" : node.role == Role::kRouter ? "FL_RW" : "FL_XW");
+    if (f) workers[id] = std::clamp<int>(std::lround(workers[id] * atof(f)), 1, kMaxWorkers);
+  }
   return workers;
 }
 

@@ -39,6 +39,7 @@ class RunQueueClock {
 }  // namespace
 
 StallWatch::StallWatch() {
+  if (getenv("FL_NOWATCH")) return;
   for (const int core : usable_cores()) {
     const pthread_t thread =
         threads_.emplace_back([this](const std::stop_token& stop) { watch_core(stop); }).native_handle();
