@@ -11,6 +11,8 @@ namespace {
 /// A frame that is captured this soon may be missed by a plan that is being made.
 constexpr Duration kPlanTime = 2ms;
 constexpr Duration kSignalLapse = 300ms;
+/// No worker takes a frame that is this far beyond the history, or this far ahead.
+constexpr Duration kDealMargin = 2s;
 
 bool uses(const Production& production, Id venue) { return std::ranges::count(production.venues, venue) > 0; }
 
@@ -69,25 +71,31 @@ void report_late_paths(const VenuePlan& plan, Status& status) {
 }  // namespace
 
 Publisher::Publisher(Node& node)
-    : node_(node), workers_(node, expected_bytes(node.show(), node.self()), plan_, signals_) {
+    : node_(node),
+      dealer_(plan_, node.self().workers),
+      workers_(node, expected_bytes(node.show(), node.self()), plan_, dealer_, signals_) {
   publish_plan({});
 }
 
+VenueWorker& Publisher::worker_for(Id flow, FrameNumber frame) {
+  return *workers_.workers[dealer_.deal_of(frame)->worker_for(flow, frame)];
+}
+
 void Publisher::deliver(Id flow, FrameNumber frame, Bytes bytes) {
-  workers_.for_frame(*plan_.get()->show, flow, frame).deliver(flow, frame, bytes);
+  worker_for(flow, frame).deliver(flow, frame, bytes);
 }
 
 void Publisher::deliver_pieces(Id flow, FrameNumber frame, const Pieces& pieces) {
-  workers_.for_frame(*plan_.get()->show, flow, frame).deliver_pieces(flow, frame, pieces);
+  worker_for(flow, frame).deliver_pieces(flow, frame, pieces);
 }
 
 void Publisher::deliver(Id flow, FrameNumber frame, GrainPtr grain) {
-  workers_.for_frame(*plan_.get()->show, flow, frame).deliver(flow, frame, std::move(grain));
+  worker_for(flow, frame).deliver(flow, frame, std::move(grain));
 }
 
 SliceSink Publisher::begin_slices(Id flow, FrameNumber frame, Duration latency, std::size_t bytes) {
   if (!calls_for_slices(*plan_.get(), flow, frame, latency, bytes)) return {};
-  return workers_.for_frame(*plan_.get()->show, flow, frame).slice_sink({flow, frame, latency});
+  return worker_for(flow, frame).slice_sink({flow, frame, latency});
 }
 
 /// A subscription that waits is served from the recent frames. A failed path is acted on by the next plan,
@@ -135,7 +143,7 @@ void Publisher::take_message(MonoTime now, const Message& message) {
   } else if (message.topic == Topic::kNack) {
     auto nack = decode<Nack>(message.body);
     if (auto order = nack ? subscriptions_.resend_order(now, message.from, *nack) : std::nullopt) {
-      workers_.for_frame(node_.show(), nack->flow, nack->frame).resend({*nack, std::move(*order)});
+      worker_for(nack->flow, nack->frame).resend({*nack, std::move(*order)});
     }
   }
 }
@@ -185,6 +193,9 @@ void Publisher::make_plan(MonoTime now, bool afresh) {
   if (afresh) {
     subscriptions_.note_load(now, workers_.loads(now), workers_.sum(Count::kFramesTooLate));
     next_fresh_plan_ = node_.slow_beat_after(now);
+    const ShowTime time = node_.timebase().show(now);
+    dealer_.keep_only(node_.show().rate.frame_at(time - plan_.get()->history - kDealMargin),
+                      node_.show().rate.frame_at(time + kDealMargin));
   }
   publish_plan(subscriptions_.orders(now, afresh));
   if (is_new_by(now)) workers_.wake();  // Otherwise they take up the plan at the next capture.

@@ -42,6 +42,7 @@ class Publisher : public Intake {
     Duration least_latency = Duration::max();  ///< Since the last SourceStatus.
   };
 
+  VenueWorker& worker_for(Id flow, FrameNumber frame);
   void on_twin_news(MonoTime now, const Message& message);
   void plan_for(MonoTime now, FrameNumber first_new);
   bool is_new_by(MonoTime time) const;
@@ -55,6 +56,7 @@ class Publisher : public Intake {
 
   Node& node_;
   Latest<VenuePlan> plan_;
+  FrameDealer dealer_;
   Mailbox<Signal> signals_;
   WorkerPool<VenueWorker> workers_;
   PathMonitor monitor_{node_, workers_.sent, workers_.limits};

@@ -6,6 +6,7 @@
 #include "media/sender.h"
 #include "media/worker.h"
 #include "venue/backlog_pacer.h"
+#include "venue/frame_dealer.h"
 #include "venue/intake.h"
 #include "venue/recent_frames.h"
 #include "venue/slice_sender.h"
@@ -23,7 +24,7 @@ struct Signal {
 class VenueWorker final : public MediaWorker {
  public:
   VenueWorker(Node& node, int index, WorkerCommons& commons, const Latest<VenuePlan>& plan,
-              Mailbox<Signal>& signals);
+              FrameDealer& dealer, Mailbox<Signal>& signals);
 
   Duration longest_holdoff() const override;
 
@@ -83,6 +84,7 @@ class VenueWorker final : public MediaWorker {
   static Transmission transmission(const CapturedFrame& captured, MonoTime finish_by);
 
   const Latest<VenuePlan>& shared_plan_;
+  FrameDealer& dealer_;
   Mailbox<Signal>& signals_;
   Mailbox<CapturedFrame> delivered_;
   Mailbox<Slice> slices_;
