@@ -3,7 +3,7 @@
 namespace framelock {
 
 Deal::Deal(const VenuePlan& plan, int workers) : show_(plan.show), workers_(workers) {
-  if (workers == 1) return;
+  if (workers == 1 || getenv("FL_HASH")) return;
   std::vector<Load> loads;
   for (const auto& [id, orders] : plan.orders) {
     const Flow* flow = lookup(show_->flows, id);
