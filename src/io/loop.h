@@ -4,10 +4,8 @@
 #include <ctime>
 #include <deque>
 #include <functional>
-#include <optional>
 #include <thread>
 
-#include "io/core_anchor.h"
 #include "io/crystal_clock.h"
 #include "io/descriptor.h"
 #include "io/platform.h"
@@ -31,8 +29,6 @@ class Loop {
   void hold_until(MonoTime time) { held_until_ = time; }
   /// For the loop's own thread. A control thread that finds no rest gives way to workers too.
   void set_urgency(Urgency urgency);
-  /// For the loop's own thread. With real-time priority, it keeps to its core for each long turn.
-  void anchor_turns();
   /// Waits for the thread to end.
   void stop();
   /// Any thread may call this.
@@ -45,7 +41,6 @@ class Loop {
  private:
   void wait(MonoTime now, MonoTime due);
   void give_way();
-  void anchor_if_long(MonoTime now);
 
   const Platform& clock_;
   SleepScale sleep_scale_;
@@ -55,7 +50,6 @@ class Loop {
   std::atomic<Duration> busy_time_{};
   bool is_drained_ = true;
   bool is_above_workers_ = false;
-  std::optional<CoreAnchor> anchor_;
   Descriptor epoll_;
   Descriptor bell_;
   std::deque<std::function<void()>> handlers_;
