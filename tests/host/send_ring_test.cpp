@@ -9,6 +9,7 @@
 #include "io/udp.h"
 #include "io/zero_copy.h"
 #include "support/own_network.h"
+#include "support/resident.h"
 
 namespace framelock {
 namespace {
@@ -30,8 +31,10 @@ struct Ledger final : Borrower {
   ssize_t send(int /*fd*/, const msghdr& /*message*/, SendRing& /*ring*/) override { return -1; }
   bool holds(std::size_t chunk) override { return held.contains(chunk); }
   void forget(std::size_t chunk) override { held.erase(chunk); }
+  std::size_t expected_bytes() const override { return expected; }
 
   std::set<std::size_t> held;
+  std::size_t expected = 0;
 };
 
 TEST(SendRing, TakesNoMemoryUntilItLendsAndTheSameAgainWhileLoansComeBack) {
@@ -47,6 +50,15 @@ TEST(SendRing, TakesNoMemoryUntilItLendsAndTheSameAgainWhileLoansComeBack) {
   EXPECT_EQ(ring.chunks(), 1);
   const Bytes last = fill(ring, 1);
   EXPECT_EQ(ring.lend(last).bytes, last.data()) << "nor does the first, while the ring is in cache";
+}
+
+TEST(SendRing, TouchesAtTheStartWhatABorrowerExpectsToHold) {
+  SendRing ring;
+  Ledger ledger;
+  ledger.expected = 3 * SendRing::kChunkBytes;
+  ring.add(ledger);
+  auto* const start = const_cast<std::uint8_t*>(ring.lend(fill(ring, 1)).bytes);
+  EXPECT_EQ(resident_bytes(start, 8 * SendRing::kChunkBytes), ledger.expected);
 }
 
 TEST(SendRing, NeverWritesToAChunkThatIsHeld) {
@@ -83,6 +95,32 @@ TEST(SendRing, LendsOnlyTheBatchInItsRoomAndNoSmallOne) {
   EXPECT_TRUE(ring.may_lend(batch));
   EXPECT_FALSE(ring.may_lend(batch.first(kPacketBytes)));
   EXPECT_FALSE(ring.may_lend(Buffer(batch.begin(), batch.end())));
+}
+
+TEST(ZeroCopy, SendsThatTheKernelRefusesToLockHoldNothingThenOrLater) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_MEMLOCK, &limit) != 0 || limit.rlim_cur < 1U << 20)
+    GTEST_SKIP() << "This machine does not let users lock 1 MiB.";
+  in_own_network([&] {
+    const Address to = Address::parse("127.0.0.1:7000").value();
+    const UdpSocket sender(Address::parse("127.0.0.1:9000").value());
+    ZeroCopy zero_copy(sender.fd());
+    SendRing ring;
+    ring.add(zero_copy);
+    const auto send = [&] {
+      sender.send({1, to, ring.room().first(kPacketBytes), kPacketBytes}, {},
+                  [&](int fd, const msghdr& message) { return zero_copy.send(fd, message, ring); });
+    };
+    const rlimit none{0, limit.rlim_max};
+    setrlimit(RLIMIT_MEMLOCK, &none);
+    send();
+    EXPECT_FALSE(zero_copy.holds(0));
+
+    setrlimit(RLIMIT_MEMLOCK, &limit);
+    for (int batch = 0; batch < 30'000; ++batch) send();  // It tries again among these.
+    for (int look = 0; look < 100 && zero_copy.holds(0); ++look) poll(nullptr, 0, 100);
+    EXPECT_FALSE(zero_copy.holds(0));
+  });
 }
 
 // Packets wait in the kernel until their neighbour's address is known.
