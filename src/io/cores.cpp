@@ -25,19 +25,23 @@ std::optional<int> disk_core() {
 /// The kernel refuses a set with no room for every processor that the machine could have, and one cpu_set_t
 /// holds only 1,024. Linux allows 8,192.
 using CoreSet = std::array<cpu_set_t, 64>;
-constexpr int kMostCores = 8 * sizeof(CoreSet);
 
-}  // namespace
-
-std::vector<int> usable_cores() {
+std::vector<int> cores_of(pid_t thread) {
   CoreSet allowed{};
-  checked(sched_getaffinity(getpid(), sizeof allowed, allowed.data()), "finding this machine's cores");
+  checked(sched_getaffinity(thread, sizeof allowed, allowed.data()), "finding this machine's cores");
   std::vector<int> cores;
-  for (int core = 0; core < kMostCores; ++core) {
+  const auto count = static_cast<std::size_t>(CPU_COUNT_S(sizeof allowed, allowed.data()));
+  for (int core = 0; cores.size() < count; ++core) {
     if (CPU_ISSET_S(core, sizeof allowed, allowed.data())) cores.push_back(core);
   }
   return cores;
 }
+
+}  // namespace
+
+std::vector<int> usable_cores() { return cores_of(getpid()); }
+
+std::vector<int> own_cores() { return cores_of(gettid()); }
 
 void keep_to_cores(const std::vector<int>& cores, pthread_t thread) {
   CoreSet set{};

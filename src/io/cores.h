@@ -16,6 +16,8 @@ inline constexpr std::size_t kLeastCoresForDiskCore = 16;
 
 /// Those that this process may use, in order.
 std::vector<int> usable_cores();
+/// Likewise, for the calling thread.
+std::vector<int> own_cores();
 void keep_to_cores(const std::vector<int>& cores, pthread_t thread);
 
 /// The one of `cores` that has finished the most requests to disks, by the text of /proc/softirqs, or else

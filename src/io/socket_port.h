@@ -3,6 +3,7 @@
 #include <mutex>
 #include <set>
 
+#include "io/home_core.h"
 #include "io/loop.h"
 #include "io/priority.h"
 #include "io/recent_peak.h"
@@ -89,6 +90,7 @@ class SocketPort final : public Port, public BatchRoom {
   std::size_t bytes_read_ = 0;
   SendRing ring_;
 
+  std::optional<HomeCore> home_;  ///< Only a worker has one.
   InterruptModerator moderator_;
   std::atomic<bool> is_woken_ = false;
   bool has_read_quiet_packets_ = false;  ///< Since the last poll.
