@@ -2,7 +2,9 @@
 
 #include <sched.h>
 
+#include <fstream>
 #include "io/cores.h"
+#include "io/priority.h"
 
 namespace framelock {
 namespace {
@@ -21,7 +23,15 @@ bool HomeCore::is_to_stay(Duration span, RunQueueClock::Times spent, bool is_at_
 
 void HomeCore::look(MonoTime now) {
   next_look_ = now + kLookEvery;
-  const bool stays = is_to_stay(now - std::exchange(last_look_, now), clock_.take(), home_.has_value());
+  static const std::string role = [] { std::string r; std::ifstream w("/proc/self/cmdline"); std::getline(std::getline(w, r, '\0'), r, '\0'); return r; }();
+  static const std::string mode = getenv("FL_G") ? getenv("FL_G") : "";
+  const bool yields = (role == "venue" && !mode.empty()) || (role == "router" && mode == "3");
+  const auto spent = clock_.take();
+  const Duration span = now - std::exchange(last_look_, now);
+  if (role == "venue" && mode == "2") { set_urgency(Urgency::kOrdinary); return; }
+  const bool stays = is_to_stay(span, spent, home_.has_value());
+  if (yields && stays != home_.has_value())
+    set_urgency(!stays && spent.waited > scaled(span, kMostWaiting) ? Urgency::kOrdinary : Urgency::kRouting);
   if (stays == home_.has_value()) return;
   if (stays) {
     allowed_ = own_cores();
