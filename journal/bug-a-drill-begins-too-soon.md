@@ -11,3 +11,5 @@ This drill is quiet for only 58 frames, so one is over the 1% that is allowed. T
 **Test.** `Monitor.WaitsUntilEachReplicasFirstPictureHasBeenHandedOn`.
 
 **Not shown.** The failure did not recur in 24 starts on a second machine, so no failing record was read. The cause rests on those margins.
+
+**It was not the whole cause.** With this change the same miss came again, at -0.15 s, in a whole run on a quiet machine. It is still open.
