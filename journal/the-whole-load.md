@@ -52,15 +52,16 @@ Every run of that build on a quiet host, which waited under 4 s for each round o
 
 | drill | cores | results |
 | --- | --- | --- |
-| `kestrel`, in turn with 6.0.0's 8.47 and 8.08 | 6.92, 6.77 | both passed, with cuts of 348 and 351 ms for 353 and 350 |
+| `kestrel`, in turn with 6.0.0's 8.47, 8.08 and 8.53 | 6.92, 6.77, 7.18 | all passed, with cuts of 348, 351 and 348 ms for 353, 350 and 350. The third left a path out at 35 s |
 | the same, just after the host had calmed | 6.71 | passed |
 | `every-camera` | 23.5 | **70 repeats**, in the burst of takes. Nothing was shed, and cuts took 56 ms |
 | at 270; at 260 | 22.6; 22.5 | **8 repeats; 1**, at the burst |
 | at 300 and at 260, for 8 s, with a router's death and no other event | 24.1; 21.3 | both passed |
 | at 360, for 8 s | 24.9 | sent 74% of the bytes, with **3 repeats and a skipped frame** |
-| `768-flows` at 200 | 19.1, 19.2 | both passed. In the first, one gateway left the jittery path out as the jitter ended |
-| `long-haul` | 9.45, 9.34 | both passed |
-| `busy-hosts` | 11.2, 11.1 | one passed, and one **failed check 4**, with no repeat |
+| `768-flows` at 200 | 19.1, 19.2, 20.0 | two passed, though in the first one gateway left the jittery path out as the jitter ended. The third **failed checks 1, 6 and 7** in the jitter, with 4 repeats |
+| `long-haul` | 9.45, 9.34, 9.46 | all passed |
+| `quickest-paths`, for 10 s | 2.0 | passed |
+| `busy-hosts` | 11.2, 11.8, 11.1 | two passed, and one **failed check 4**, with no repeat |
 | `many-matches` | 17.6, 17.6, 19.0 | **13, 13 and 42 repeats.** In the two that were read, they were of an output that a file adds. 6.0.0 fails there too, on 23.7 cores |
 | `uhd` | 22.4 | **423 repeats** |
 
