@@ -14,10 +14,6 @@ namespace {
 
 constexpr Duration kSleep = 1ms;
 constexpr Duration kStall = 5ms;
-/// Each wake-up takes a core from a node, so the watch dozes until the machine shows any sign of stalling.
-constexpr Duration kDoze = 4ms;
-constexpr Duration kSignOfStalls = 2ms;
-constexpr Duration kStaysAlert = 5s;
 
 }  // namespace
 
@@ -41,14 +37,11 @@ void StallWatch::watch_core(const std::stop_token& stop) {
   // A wait just before the kernel's count is read falls in the next sleep's time, so it comes off that too.
   Duration last_wait{};
   for (ShowTime woke = true_time(); !stop.stop_requested();) {
-    const Duration sleep = woke < alert_until_.load() ? kSleep : kDoze;
-    // A doze counts as a short sleep that ends with it, so it never excuses more.
-    const ShowTime slept = woke + sleep - kSleep;
-    std::this_thread::sleep_for(sleep);
+    const ShowTime slept = woke;
+    std::this_thread::sleep_for(kSleep);
     woke = true_time();
     const Duration wait = run_queue.take().waited;
     const ShowTime woken = woke - wait - std::exchange(last_wait, wait);
-    if (woken - slept > kSleep + kSignOfStalls) alert_until_ = woke + kStaysAlert;
     const std::optional<Span> stall = stall_in({slept, woken});
     if (!stall) continue;
     const std::scoped_lock lock(mutex_);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -25,7 +24,6 @@ class StallWatch {
   void watch_core(const std::stop_token& stop);
 
   bool real_time_ = true;
-  std::atomic<ShowTime> alert_until_{};
   std::mutex mutex_;
   std::vector<Span> stalls_;
   std::vector<std::jthread> threads_;
